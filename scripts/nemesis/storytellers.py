@@ -18,8 +18,7 @@ class Storytellers:
 
     def start(self):
         Story("assets", self.callers, self.dice, self.commands).arrange(
-            *({"type": "define-asset", "asset": money(member), "issuer": member, "scale": 0, "currency": MONEY, "restricted": False}
-              for member in STORY_MEMBERS))
+            *({"type": "define-asset", "asset": money(member), "issuer": member, "scale": 0, "currency": MONEY} for member in STORY_MEMBERS))
         self.threads = [threading.Thread(target=self.repeat, args=[tell, random.Random(self.dice.random())], name=tell.__name__, daemon=True)
                         for tell in self.stories for _ in range(TELLERS.get(tell, 1))]
         for thread in self.threads:

@@ -31,6 +31,7 @@ export { type Entry, linkOf } from './ledger/entry.ts';
 export type { Epoch } from './ledger/epoch.ts';
 export { Genesis } from './ledger/genesis.ts';
 export { newTransactionId, type TransactionId, type TransactionKey, windowOf } from './ledger/id.ts';
+export type { IssuerPowers } from './ledger/issuer-powers.ts';
 export {
   type AccountStatus,
   type Consent,

@@ -32,6 +32,7 @@ const RECORDS: RegisterRecord[] = [
     goods: { type: 'currency', name: 'units', scale: 0 },
     issuer: 0n,
     issued: 150n,
+    powers: [],
     consents: { restricted: false, members: [] },
   },
 ];

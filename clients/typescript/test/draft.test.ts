@@ -13,6 +13,7 @@ const ID = newTransactionId(NOW_MILLIS);
 const UNITS: Asset = {
   type: 'asset',
   id: 'UNIT@0',
+  powers: [],
   consents: { restricted: false, members: [] },
   goods: { type: 'currency', name: 'units', scale: 0 },
   issuer: 0n,

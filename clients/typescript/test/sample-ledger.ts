@@ -106,6 +106,7 @@ export function payerReply(url: unknown, key = sampleKey('account:1').publicKey)
       goods: { type: 'currency', name: 'Unit', scale: 2 },
       issuer: 0n,
       issued: 0n,
+      powers: [],
       consents: { restricted: false, members: [] },
     },
   ];

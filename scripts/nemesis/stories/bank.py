@@ -48,7 +48,7 @@ def pages(story: Any, path: str, between: Callable[[], object] = lambda: None) -
         yield (page := story.final(f"{path}&cursor={page['next_cursor']}"))
 
 
-def new_currency(story: Any, **more: bool) -> tuple[str, int]:
+def new_currency(story: Any, **more: list[str]) -> tuple[str, int]:
     """Gives its name, and the height at which it was defined."""
     asset = f"C{next(NUMBERS)}@{ISSUER}"
     answer = story.operate({"type": "define-asset", "asset": asset, "issuer": ISSUER, "scale": 0, "currency": "crown", **more})
@@ -61,7 +61,7 @@ def opening(member: int, asset: str, key: tuple[str, str]) -> Json:
 
 def issuers_say(story: Any) -> None:
     """Payments race with the issuer's freezes and withdrawals of consent. Each must get the verdict of its place."""
-    check, (key,), (asset, _) = "issuer-decides", story.new_keys(1), new_currency(story)
+    check, (key,), (asset, _) = "issuer-decides", story.new_keys(1), new_currency(story, powers=["consent", "freeze"])
     office, openings = story.office(HOLDING_MEMBER, key[0]), [opening(HOLDING_MEMBER, asset, key) for _ in range(2)]
     holder, other = (it["account"] for it in openings)
     office.start()
@@ -184,7 +184,7 @@ def returns(story: Any) -> None:
 
 def lists(story: Any) -> None:
     """Lists are read in pages of three, while accounts are opened between the pages."""
-    check, (key,), (asset, since) = "lists-are-complete", story.new_keys(1), new_currency(story, restricted=False)
+    check, (key,), (asset, since) = "lists-are-complete", story.new_keys(1), new_currency(story)
     made: list[list[object]] = []
 
     def open_some(count: int) -> list[int]:

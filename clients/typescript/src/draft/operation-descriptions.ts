@@ -1,5 +1,6 @@
 import { instant } from '../codec/instant.ts';
-import { formatAmount, type Goods } from '../ledger/asset.ts';
+import { type AssetId, formatAmount, type Goods } from '../ledger/asset.ts';
+import type { IssuerPowers } from '../ledger/issuer-powers.ts';
 import type { Keyring, Operation } from '../ledger/operation.ts';
 import type { ReferencedRecords } from './referenced-records.ts';
 import { safeText } from './safe-text.ts';
@@ -9,15 +10,15 @@ export function sentenceOf(operation: Operation, referenced: ReferencedRecords):
   const account = (number: bigint) =>
     `account ${number} at ${memberName(referenced.account(number).member, referenced)}`;
   const amount = (minorUnits: bigint, holder: bigint) => amountIn(holder, minorUnits, referenced);
+  const warningAbout = (asset: AssetId) => warning(asset, referenced.asset(asset).powers);
   switch (operation.type) {
     case 'transfer': {
       const { from, to } = operation;
       return `Pay ${amount(operation.amount, from)} from ${account(from)} to ${account(to)}.`;
     }
     case 'define-asset': {
-      const { asset, goods, issuer, restricted = goods.type === 'currency' } = operation;
-      const consent = restricted ? " Other members need that account's consent to hold it." : '';
-      return `Define ${asset} as ${goodsInWords(goods)}. Only ${account(issuer)} may issue and redeem it.${consent}`;
+      const { asset, goods, issuer, powers = [] } = operation;
+      return `Define ${asset} as ${goodsInWords(goods)}. Only ${account(issuer)} may issue and redeem it.${warning(asset, powers)}`;
     }
     case 'return': {
       const { from, to, payment, sequence } = operation;
@@ -28,7 +29,7 @@ export function sentenceOf(operation: Operation, referenced: ReferencedRecords):
     case 'redeem':
       return `Redeem ${amount(operation.amount, operation.from)} from ${account(operation.from)}.`;
     case 'open-account':
-      return `Open ${account(operation.account)} to hold ${operation.asset}, under ${keysInWords(operation.keys)}.`;
+      return `Open ${account(operation.account)} to hold ${operation.asset}, under ${keysInWords(operation.keys)}.${warningAbout(operation.asset)}`;
     case 'set-status': {
       const which = account(operation.account);
       return { open: `Thaw ${which}.`, frozen: `Freeze ${which}.`, closed: `Close ${which}, for good.` }[
@@ -41,7 +42,7 @@ export function sentenceOf(operation: Operation, referenced: ReferencedRecords):
       const { from, to, poster, releaser, expiresMillis } = operation;
       const expiry = expiresMillis === 0n ? 'never expires' : `expires after ${instant(expiresMillis)}`;
       const held = `Hold ${amount(operation.amount, from)} in ${account(from)} for ${account(to)}.`;
-      return `${held} It can be paid out by ${account(poster)} and released by ${account(releaser)}, and ${expiry}. The payee and the payer's member together can release it too.`;
+      return `${held} It can be paid out by ${account(poster)} and released by ${account(releaser)}, and ${expiry}. The payee and the payer's member together can release it too.${warningAbout(referenced.account(from).asset)}`;
     }
     case 'post-hold': {
       const { from, to } = referenced.terms(operation.hold);
@@ -72,6 +73,13 @@ export function sentenceOf(operation: Operation, referenced: ReferencedRecords):
     case 'set-issuer-freeze':
       return `${operation.frozen ? 'Freeze' : 'Thaw'} ${account(operation.account)}, as the issuer of ${operation.asset}.`;
   }
+}
+
+/** What the issuer may do to the asset's holders, which a lender must read. Each sentence follows a space. */
+function warning(asset: AssetId, powers: IssuerPowers): string {
+  const consent = ` The issuer of ${asset} decides who may open an account in it, and who may be paid.`;
+  const freeze = ` The issuer of ${asset} may freeze any account in it, for as long as it likes, and no hold can then be paid out of that account or into it.`;
+  return (powers.includes('consent') ? consent : '') + (powers.includes('freeze') ? freeze : '');
 }
 
 export function goodsInWords(goods: Goods): string {

@@ -8,7 +8,7 @@ import type { ProofBundle } from './proof-bundle.ts';
 
 type Terms = Hold['terms'];
 type KnownAccount = Pick<Account, 'member' | 'asset' | 'status' | 'keys'>;
-type KnownAsset = Pick<Asset, 'goods' | 'issuer' | 'consents'>;
+type KnownAsset = Pick<Asset, 'goods' | 'issuer' | 'powers' | 'consents'>;
 
 /**
  * The accounts, assets and holds that a body names: those in a proof bundle, and those that its operations make. The second
@@ -89,6 +89,7 @@ export class ReferencedRecords {
         return this.#setMemberConsent(operation);
       case 'set-account-consent':
       case 'set-issuer-freeze':
+        this.#requirePower(operation.asset, operation.type === 'set-issuer-freeze' ? 'freeze' : 'consent');
         return this.#requireIssued(operation.asset, operation.account);
     }
   }
@@ -116,16 +117,16 @@ export class ReferencedRecords {
     this.account(terms.releaser);
   }
 
-  #define({
-    asset,
-    goods,
-    issuer,
-    restricted = goods.type === 'currency',
-  }: Extract<Operation, { type: 'define-asset' }>): void {
+  #define({ asset, goods, issuer, powers = [] }: Extract<Operation, { type: 'define-asset' }>): void {
     const member = memberOfAsset(asset);
     wellFormed(this.account(issuer).member === member, `the issuer of ${asset} must be an account of its member`);
     wellFormed(!this.#defined.has(asset), `${asset} is defined twice`);
-    this.#defined.set(asset, { goods, issuer, consents: { restricted, members: [] } });
+    this.#defined.set(asset, {
+      goods,
+      issuer,
+      powers,
+      consents: { restricted: powers.includes('consent'), members: [] },
+    });
   }
 
   #open({ account, asset, keys }: Extract<Operation, { type: 'open-account' }>): void {
@@ -151,7 +152,12 @@ export class ReferencedRecords {
     this.#changeConsents(asset, { members: consent === 'unset' ? others : [...others, { member, consent }] });
   }
 
+  #requirePower(id: AssetId, power: Asset['powers'][number]): void {
+    wellFormed(this.asset(id).powers.includes(power), `the issuer of ${id} lacks the power '${power}'`);
+  }
+
   #changeConsents(id: AssetId, change: Partial<Asset['consents']>): void {
+    this.#requirePower(id, 'consent');
     const asset = this.asset(id);
     this.account(asset.issuer);
     this.#defined.set(id, { ...asset, consents: { ...asset.consents, ...change } });

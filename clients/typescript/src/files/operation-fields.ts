@@ -7,8 +7,8 @@ import type { Operation } from '../ledger/operation.ts';
 export function operationFields(operation: Operation): JsonObject {
   switch (operation.type) {
     case 'define-asset': {
-      const { goods, restricted, ...rest } = operation;
-      return { ...rest, ...goodsFields(goods), ...(restricted && { restricted }) };
+      const { goods, powers = [], ...rest } = operation;
+      return { ...rest, ...goodsFields(goods), ...(powers.length > 0 && { powers: [...powers] }) };
     }
     case 'open-account':
     case 'rekey':

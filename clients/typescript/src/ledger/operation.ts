@@ -6,7 +6,6 @@ import {
   i64,
   type Layout,
   list,
-  mark,
   oneOf,
   publicKey,
   signature,
@@ -20,6 +19,7 @@ import { wellFormed } from '../errors.ts';
 import { AssetId, Goods } from './asset.ts';
 import { Claim } from './claim.ts';
 import { TransactionId } from './id.ts';
+import { IssuerPowers } from './issuer-powers.ts';
 import { Ticket } from './ticket.ts';
 
 /** Who can sign for an account: any `threshold` of these keys. */
@@ -40,16 +40,16 @@ export type Consent = ValueOf<typeof Consent>;
 
 export interface Definition {
   readonly asset: AssetId;
-  /** Whether other members need the issuer's consent to hold it. By default a currency does, and grain does not. */
-  readonly restricted?: boolean;
+  /** What the issuer may ever do to the holders. By default it has no power, and none can be added later. */
+  readonly powers?: IssuerPowers;
   readonly goods: Goods;
   readonly issuer: bigint;
 }
 
 const Definition = converted(
-  struct({ asset: AssetId, restricted: mark(128), goods: Goods, issuer: i64 }),
-  (definition): Definition => definition,
-  (definition) => ({ ...definition, restricted: definition.restricted ?? definition.goods.type === 'currency' }),
+  struct({ asset: AssetId, powers: IssuerPowers, goods: Goods, issuer: i64 }),
+  ({ powers, ...rest }): Definition => (powers.length === 0 ? rest : { ...rest, powers }),
+  (definition) => ({ ...definition, powers: definition.powers ?? [] }),
 );
 
 /** `ORIGIN.UUID.STEP`: a hold is named after the operation that places it, so its name is known in advance. */

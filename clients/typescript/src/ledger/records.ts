@@ -14,7 +14,6 @@ import {
   i128,
   type Layout,
   list,
-  mark,
   oneOf,
   struct,
   u8,
@@ -27,6 +26,7 @@ import { AssetId, Goods } from './asset.ts';
 import { KeyLog } from './claim.ts';
 import type { Genesis } from './genesis.ts';
 import { TransactionKey } from './id.ts';
+import { IssuerPowers } from './issuer-powers.ts';
 import { AccountStatus, HoldId, Keyring, Operation } from './operation.ts';
 
 type PlaceHold = Extract<Operation, { type: 'place-hold' }>;
@@ -85,8 +85,8 @@ const AccountFields = converted(
   }),
 );
 
-const HasConsents = mark(128);
-const ListedConsents = struct({
+/** Which members may hold an asset. */
+const Consents = struct({
   restricted: flag,
   members: checked(
     list(u8, struct({ member: u16, consent: oneOf('kind of consent', 1, ['given', 'withdrawn']) })),
@@ -95,18 +95,23 @@ const ListedConsents = struct({
   ),
 });
 
-/** Which members may hold an asset. One that is open to all has no bytes for it. */
-const Consents: typeof ListedConsents = {
+const AssetTail = struct({ goods: Goods, issuer: i64, issued: i128 });
+
+/** Only an asset whose issuer has the power of consent has bytes for its consents. */
+const AssetFields: Layout<
+  Readonly<{ id: AssetId; powers: IssuerPowers; consents: ValueOf<typeof Consents> }> & ValueOf<typeof AssetTail>
+> = {
   read(input) {
-    if (!HasConsents.read(input)) return { restricted: false, members: [] };
-    const consents = ListedConsents.read(input);
-    wellFormed(consents.restricted || consents.members.length > 0, 'an open asset has no bytes for its consents');
-    return consents;
+    const id = AssetId.read(input);
+    const powers = IssuerPowers.read(input);
+    const consents = powers.includes('consent') ? Consents.read(input) : { restricted: false, members: [] };
+    return { id, powers, consents, ...AssetTail.read(input) };
   },
-  write(consents, output) {
-    const any = consents.restricted || consents.members.length > 0;
-    HasConsents.write(any, output);
-    if (any) ListedConsents.write(consents, output);
+  write(asset, output) {
+    AssetId.write(asset.id, output);
+    IssuerPowers.write(asset.powers, output);
+    if (asset.powers.includes('consent')) Consents.write(asset.consents, output);
+    AssetTail.write(asset, output);
   },
 };
 
@@ -134,7 +139,7 @@ export const RegisterRecord = union(
   1,
   {
     account: AccountFields,
-    asset: struct({ id: AssetId, consents: Consents, goods: Goods, issuer: i64, issued: i128 }),
+    asset: AssetFields,
     hold: struct({
       id: HoldId,
       bodyHash: hash,

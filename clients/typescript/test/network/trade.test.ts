@@ -98,7 +98,13 @@ test('a member defines assets, opens accounts and issues', async () => {
   } as const;
   const operations: Operation[] = [
     { type: 'define-asset', asset: WHEAT, goods: wheat, issuer: ISSUER },
-    { type: 'define-asset', asset: USD, goods: { type: 'currency', name: 'US dollars', scale: 2 }, issuer: ISSUER },
+    {
+      type: 'define-asset',
+      asset: USD,
+      goods: { type: 'currency', name: 'US dollars', scale: 2 },
+      issuer: ISSUER,
+      powers: ['consent', 'freeze'],
+    },
     { type: 'open-account', account: farmerWheat, asset: WHEAT, keys: keyring(1, farmer) },
     { type: 'open-account', account: farmerCash, asset: USD, keys: keyring(1, farmer) },
     { type: 'open-account', account: buyerWheat, asset: WHEAT, keys: keyring(1, buyer) },
@@ -111,6 +117,7 @@ test('a member defines assets, opens accounts and issues', async () => {
   const issued = {
     type: 'asset',
     id: WHEAT,
+    powers: [],
     consents: { restricted: false, members: [] },
     goods: wheat,
     issuer: ISSUER,
@@ -303,6 +310,7 @@ test('an issuer consents to an account, freezes it and withdraws consent, in the
       type: 'define-asset',
       asset: `EUR@${MEMBER}`,
       goods: { type: 'currency', name: 'euro', scale: 2 },
+      powers: ['freeze'],
       issuer: ISSUER,
     },
   ];

@@ -219,6 +219,30 @@ public final class ClientMachine implements Machine {
             answer.accept(new Answer.Invalid(transaction.key(), Fault.WRONG_NETWORK));
             return;
         }
+        if (isActive(transaction)) {
+            send(transaction, timeoutMillis, answer);
+            return;
+        }
+        // This client may merely have missed the activation. If it has not, the transaction would void a batch of its
+        // lane.
+        long beganMillis = host.clock().steadyMillis();
+        confirmEpoch(timeoutMillis, confirmed -> {
+            if (isActive(transaction)) {
+                send(transaction, timeoutMillis - (host.clock().steadyMillis() - beganMillis), answer);
+            } else {
+                answer.accept(
+                        confirmed.isPresent()
+                                ? new Answer.Invalid(transaction.key(), Fault.INACTIVE_VERSION)
+                                : new Answer.Unknown(transaction.key()));
+            }
+        });
+    }
+
+    private boolean isActive(Transaction transaction) {
+        return transaction.body().version() <= verifier.epoch().version();
+    }
+
+    private void send(Transaction transaction, long timeoutMillis, Consumer<Answer> answer) {
         calls.outcome(transaction.key(), timeoutMillis, answer, (millis, done) -> {
             var caller = new PendingTransaction.Caller(transaction, deadlineAfter(millis), done);
             learnTimeIfEarly(earlyTransactions.dueMillis(transaction), millis);

@@ -10,6 +10,7 @@ import granary.client.answer.StatementSize;
 import granary.client.answer.WholeStateReading;
 import granary.protocol.crypto.Signer;
 import granary.protocol.genesis.Epoch;
+import granary.protocol.genesis.InactiveVersionException;
 import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.ProtocolVersions;
@@ -326,8 +327,10 @@ public final class GranaryClient implements AutoCloseable {
     public CompletableFuture<AssetFeedPage> assetFeed(
             AssetId asset, EntryPlace cursor, Duration wait, Duration timeout) {
         long waitMillis = TimeUnit.MILLISECONDS.convert(wait);
-        return proven(
-                timeout, (machine, millis, answer) -> machine.assetFeed(asset, cursor, waitMillis, millis, answer));
+        return readingInThirdVersion(
+                "an asset's feed",
+                timeout,
+                (machine, millis, answer) -> machine.assetFeed(asset, cursor, waitMillis, millis, answer));
     }
 
     /**
@@ -340,7 +343,8 @@ public final class GranaryClient implements AutoCloseable {
             throw new IllegalArgumentException("a page has 1 to " + ListPage.FULL + " records");
         }
         var first = new ListQuery(selection, cursor, limit, 0);
-        return proven(timeout, (machine, millis, answer) -> machine.list(first, millis, answer));
+        return readingInThirdVersion(
+                "a list", timeout, (machine, millis, answer) -> machine.list(first, millis, answer));
     }
 
     /** Reads a page of all members' refusals. It times out unless more than a third of the executors give the same. */
@@ -359,6 +363,18 @@ public final class GranaryClient implements AutoCloseable {
      */
     public CompletableFuture<Long> confirmEpoch(Duration timeout) {
         return proven(timeout, ClientMachine::confirmEpoch);
+    }
+
+    /**
+     * Fails with an {@link InactiveVersionException} unless the ledger runs that version of the protocol, or a later one. Before it
+     * fails it confirms the epoch, since this client may have missed the activation.
+     *
+     * @param feature what needs the version, in words that begin a sentence
+     */
+    public CompletableFuture<Void> requireVersion(int version, String feature, Duration timeout) {
+        return version <= epoch().version()
+                ? CompletableFuture.completedFuture(null)
+                : confirmEpoch(timeout).thenAccept(_ -> ProtocolVersions.requireActive(epoch(), version, feature));
     }
 
     /** Returns the verifier of that {@link #epoch}. */
@@ -480,6 +496,13 @@ public final class GranaryClient implements AutoCloseable {
         Call<Optional<T>> atPresent = (machine, millis, answer) -> machine.atPresent(
                 millis, left -> call.make(machine, left, answer), () -> answer.accept(Optional.empty()));
         return proven(timeout, readsPresent ? atPresent : call);
+    }
+
+    /** An executor of an earlier release would not understand the request. */
+    private <T> CompletableFuture<T> readingInThirdVersion(String feature, Duration timeout, Call<Optional<T>> call) {
+        long beganNanos = System.nanoTime();
+        return requireVersion(ProtocolVersions.THIRD, feature, timeout)
+                .thenCompose(_ -> reading(timeout.minusNanos(System.nanoTime() - beganNanos), call));
     }
 
     private <T> CompletableFuture<T> proven(Duration timeout, Call<Optional<T>> call) {

@@ -103,7 +103,7 @@ public final class Samples {
     public static final long NOW_MILLIS = 1_800_000_000_000L;
     public static final AssetId UNIT = new AssetId(0, "UNIT");
     public static final Operation.DefineAsset UNIT_DEFINED =
-            new Operation.DefineAsset(UNIT, new Goods.Currency("units", 0), 0, false);
+            new Operation.DefineAsset(UNIT, new Goods.Currency("units", 0), 0);
     public static final OpeningAccounts ACCOUNTS = OpeningAccounts.of(
             List.of(UNIT_DEFINED),
             IntStream.range(0, 5)

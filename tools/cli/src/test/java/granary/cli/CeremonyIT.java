@@ -138,7 +138,8 @@ class CeremonyIT {
     private void whatTwoMembersMustSignGoesFromFolderToFolder() {
         String bank = " --timeout 150 --dir ~/bank";
         String mill = " --timeout 150 --dir ~/mill";
-        granary("asset define USD@0 --currency dollars --scale 2 --issuer 0" + bank);
+        granary("asset define USD@0 --currency dollars --scale 2 --issuer 0 --powers consent,freeze" + bank);
+        assertThat(granary("asset show USD@0" + mill).get("powers")).hasToString("[\"consent\",\"freeze\"]");
         granary("account open --asset USD@0" + mill, ExitCode.BAD_INPUT);
         granary("asset consent give USD@0 --member 2" + bank);
         long cash =

@@ -102,7 +102,9 @@ class InterbankIT extends GatewayFixture {
             this.member = member;
             asset = code + "@" + member;
             terminal = Terminal.ofMember(dir.resolve("bank-" + member), network, member);
-            define(asset, member);
+            gateway.operate("""
+                    {'type': 'define-asset', 'asset': '%1$s', 'currency': 'money', 'scale': 2, 'issuer': %2$d, 'powers': ['consent', 'freeze']},
+                    {'type': 'set-restricted', 'asset': '%1$s', 'restricted': false}""".formatted(asset, member)).ok();
             terminal.offline("key new route").done();
             KeyFile.create(
                     terminal.dir().resolve("keys/issuer.key"), network.keys().accountSeed(member));
@@ -131,7 +133,6 @@ class InterbankIT extends GatewayFixture {
 
         /** Lets the other bank's customers pay into this bank's money. */
         void offerRouteTo(Bank other) throws IOException {
-            consent(other.asset, member);
             in = open(other.asset, " --owner route");
             terminal.run("route add --in %d --out %d", in, out).done();
             Files.writeString(other.terminal.dir().resolve("token"), token("other --may route --accounts " + out));
@@ -211,7 +212,6 @@ class InterbankIT extends GatewayFixture {
         south.offerRouteTo(north);
         String savings = code + "@42";
         define(savings, 42);
-        consent(savings, south.member);
         long out = south.funded(savings, " --owner route", "500.00");
         long saver = south.open(savings, "");
         south.terminal.run("route add --in %d --out %d", south.in, out).done();
@@ -1145,11 +1145,10 @@ class InterbankIT extends GatewayFixture {
 
     @Test
     void aFolderTakesNoRouteByWhichItWouldPayBothLegsOrPayInOtherGoods() {
-        consent(south.asset, north.member);
         long nostro = north.funded(south.asset, "", "100.00");
         long thiefs = north.open(north.asset, " --owner " + south.key);
         long own = north.open(north.asset, "");
-        demo().run("asset define %s@42 --currency money --scale 0 --issuer 42 --no-restricted", code)
+        demo().run("asset define %s@42 --currency money --scale 0 --issuer 42", code)
                 .done();
         long coarse = north.open(code + "@42", "");
 
@@ -1302,6 +1301,7 @@ class InterbankIT extends GatewayFixture {
 
     @Test
     void aBankConsentsToOneAccountBySigningItsOpeningWithTheRightToIssue() throws IOException {
+        north.terminal.run("asset restrict " + north.asset).done();
         south.terminal.run("account open --asset " + north.asset).wasBadInput(north.asset + " is restricted");
         Files.writeString(
                 south.terminal.dir().resolve("accounts.csv"), "serial,asset,balance\n900000," + north.asset + ",0\n");
@@ -1370,9 +1370,6 @@ class InterbankIT extends GatewayFixture {
         south.pay(north.customer, "250.00", "").done();
         String money = code + "@44";
         define(money, 44);
-        for (Bank bank : List.of(north, south)) {
-            consent(money, bank.member);
-        }
         List<Long> settlement = List.of(north.funded(money, "", deposit), south.funded(money, "", deposit));
         Files.writeString(
                 dir.resolve("scheme.json"),
@@ -1459,12 +1456,6 @@ class InterbankIT extends GatewayFixture {
     private void define(String asset, int issuer) {
         gateway.operate("{'type': 'define-asset', 'asset': '%s', 'currency': 'money', 'scale': 2, 'issuer': %d}"
                         .formatted(asset, issuer))
-                .ok();
-    }
-
-    private void consent(String asset, int member) {
-        gateway.operate("{'type': 'set-member-consent', 'asset': '%s', 'member': %d, 'consent': 'given'}"
-                        .formatted(asset, member))
                 .ok();
     }
 

@@ -33,7 +33,7 @@ public record NetworkPlan(
 
     /** The demo accounts hold this asset. It is counted in whole units, and its issuer is account 0. */
     public static final DefineAsset DEMO_ASSET =
-            new DefineAsset(new AssetId(0, "UNIT"), new Goods.Currency("UNIT", 0), 0, false);
+            new DefineAsset(new AssetId(0, "UNIT"), new Goods.Currency("UNIT", 0), 0);
 
     public static final RecordLimits SPARE = new RecordLimits(50_000, RecordLimits.STANDARD.holds());
 
@@ -99,9 +99,7 @@ public record NetworkPlan(
 
     /** Returns the demo asset. If the accounts are yet to be opened, its issuer's number lies above all of theirs. */
     public DefineAsset asset() {
-        return opened
-                ? new DefineAsset(DEMO_ASSET.asset(), DEMO_ASSET.goods(), 1_000_000_000L * MEMBERS, false)
-                : DEMO_ASSET;
+        return opened ? new DefineAsset(DEMO_ASSET.asset(), DEMO_ASSET.goods(), 1_000_000_000L * MEMBERS) : DEMO_ASSET;
     }
 
     public Capacity capacity() {

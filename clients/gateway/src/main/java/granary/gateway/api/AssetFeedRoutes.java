@@ -9,6 +9,7 @@ import granary.gateway.http.RequestAdmission;
 import granary.gateway.http.RequestClass;
 import granary.gateway.http.RouteGroup;
 import granary.protocol.codec.MalformedException;
+import granary.protocol.genesis.ProtocolVersions;
 import granary.protocol.register.Asset;
 import granary.protocol.statement.AssetFeedPage;
 import granary.protocol.statement.EntryPlace;
@@ -47,6 +48,8 @@ public record AssetFeedRoutes(GatewayServices services) implements RouteGroup {
 
     private void stream(ApiCall call) throws InterruptedException {
         Subject subject = subjectOf(call);
+        // A stream that has begun could not say why it ends.
+        ProtocolVersions.requireActive(services.epoch(), ProtocolVersions.THIRD, "an asset's feed");
         var position = new AssetFeedPosition(FeedStream.cursorOf(call, AssetFeedRoutes::place));
         new FeedStream(call, services.reads()).run(() -> {
             AssetFeedPage page = position.read(

@@ -134,13 +134,6 @@ final class OperationsRequest implements PaymentRequest {
                         .put("account", opening.account())
                         .remove("member");
             }
-            // Release 0.2 signed this request, and knew only open assets.
-            if (body.operations().get(step) instanceof Operation.DefineAsset
-                    && body.isOfRelease02()
-                    && filled.get(step) instanceof ObjectNode definition
-                    && !definition.has("restricted")) {
-                definition.put("restricted", false);
-            }
         }
         return OperationJson.read(filled, means.services().proofBundle(call)).equals(body.operations());
     }

@@ -12,6 +12,9 @@ import granary.protocol.crypto.Hash;
 import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionId;
 import granary.protocol.transaction.TransactionKey;
+import granary.protocol.verify.Fault;
+import granary.protocol.verify.Rejected;
+import granary.protocol.verify.Verdict;
 import io.javalin.config.RoutesConfig;
 import java.util.Base64;
 import java.util.List;
@@ -79,12 +82,12 @@ public record TransactionRoutes(GatewayServices services) implements RouteGroup 
     private Transaction verified(String base64) {
         try {
             Bytes bytes = Bytes.wrap(Base64.getDecoder().decode(base64));
-            return services.verifier()
-                    .batches()
-                    .transactions(List.of(bytes))
-                    .getFirst()
-                    .orThrow()
-                    .value();
+            Verdict<Transaction> verdict =
+                    services.verifier().batches().transactions(List.of(bytes)).getFirst();
+            if (verdict instanceof Rejected<Transaction>(Fault fault) && fault == Fault.INACTIVE_VERSION) {
+                throw Problem.INACTIVE_VERSION.because(fault.explanation());
+            }
+            return verdict.orThrow().value();
         } catch (MalformedException e) {
             throw Problem.BAD_TRANSACTION.because("'transaction' cannot be used: " + e.getMessage());
         } catch (IllegalArgumentException _) {

@@ -5,6 +5,7 @@ import granary.client.trade.TradeException;
 import granary.gateway.access.NotGrantedException;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.crypto.SignerUnavailableException;
+import granary.protocol.genesis.InactiveVersionException;
 import granary.protocol.port.DiskDamagedException;
 import granary.protocol.port.UnreadableDataException;
 import granary.runtime.disk.DiskFailedException;
@@ -67,6 +68,7 @@ public final class ErrorMapper {
                 Optional.ofNullable(wrapped.getCause()).flatMap(ErrorMapper::foreseen);
             case TradeException trade -> Optional.of(of(trade.reason()).because(detail));
             case NotGrantedException _ -> Optional.of(Problem.NOT_GRANTED.because(detail));
+            case InactiveVersionException _ -> Optional.of(Problem.INACTIVE_VERSION.because(detail));
             case MalformedException _ -> Optional.of(Problem.BAD_REQUEST.because(detail));
             case TimeoutException _ -> Optional.of(Problem.UNANSWERED.because(detail));
             default -> Optional.empty();
@@ -126,6 +128,7 @@ public final class ErrorMapper {
             case NOT_A_SIGNER -> Problem.NOT_A_SIGNER;
             case BAD_DRAFT -> Problem.BAD_DRAFT;
             case TOO_LARGE -> Problem.TOO_LARGE;
+            case INACTIVE_VERSION -> Problem.INACTIVE_VERSION;
             case NO_ROUTE -> Problem.NO_ROUTE;
             case UNANSWERED -> Problem.UNANSWERED;
         };

@@ -28,6 +28,8 @@ public enum Problem {
     UNKNOWN_PAYMENT(422, RetryAdvice.CORRECTED, "The account was paid by no such entry"),
     WRONG_ASSET(422, RetryAdvice.CORRECTED, "An account holds another asset than the one named"),
     NO_ROUTE(422, RetryAdvice.CORRECTED, "No route can carry the payment into the payee's bank now"),
+    INACTIVE_VERSION(
+            422, RetryAdvice.CORRECTED, "It needs a version of the protocol that the members have not activated"),
     MISSING_SIGNER(422, RetryAdvice.CORRECTED, "The gateway does not hold a key that must sign"),
     NOT_A_SIGNER(422, RetryAdvice.CORRECTED, "The draft has no use for that key"),
     EXPIRED(422, RetryAdvice.NEW_KEY, "It did not run within its window or by its deadline, and never will"),

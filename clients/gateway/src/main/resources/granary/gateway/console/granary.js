@@ -3434,6 +3434,27 @@ var Claim = checked(
   "a claim has 1 to 8 keys, all different, and at most 8 charges"
 );
 
+// src/ledger/issuer-powers.ts
+var BY_BIT = ["consent", "freeze"];
+var HasPowers = mark(128);
+var IssuerPowers = {
+  read(input) {
+    if (!HasPowers.read(input)) return [];
+    const bits = u8.read(input);
+    wellFormed(bits > 0 && bits < 1 << BY_BIT.length, "unknown powers of an issuer");
+    return BY_BIT.filter((_, bit) => bits & 1 << bit);
+  },
+  write(powers2, output) {
+    wellFormed(
+      powers2.every((power) => BY_BIT.includes(power)),
+      "an issuer's powers can only be consent and freeze"
+    );
+    const bits = powers2.reduce((all, power) => all | 1 << BY_BIT.indexOf(power), 0);
+    HasPowers.write(bits > 0, output);
+    if (bits > 0) u8.write(bits, output);
+  }
+};
+
 // src/ledger/operation.ts
 var Keyring = checked(
   struct({ threshold: u8, keys: list(u8, publicKey) }),
@@ -3443,9 +3464,9 @@ var Keyring = checked(
 var AccountStatus = oneOf("status of an account", 0, ["open", "frozen", "closed"]);
 var Consent = oneOf("kind of consent", 0, ["unset", "given", "withdrawn"]);
 var Definition = converted(
-  struct({ asset: AssetId, restricted: mark(128), goods: Goods, issuer: i64 }),
-  (definition) => definition,
-  (definition) => ({ ...definition, restricted: definition.restricted ?? definition.goods.type === "currency" })
+  struct({ asset: AssetId, powers: IssuerPowers, goods: Goods, issuer: i64 }),
+  ({ powers: powers2, ...rest2 }) => powers2.length === 0 ? rest2 : { ...rest2, powers: powers2 },
+  (definition) => ({ ...definition, powers: definition.powers ?? [] })
 );
 var StepName = converted(
   struct({ origin: i64, id: TransactionId, step: u8 }),
@@ -3794,8 +3815,7 @@ var AccountFields = converted(
     status: decode(u8, encode(AccountStatus, account.status)) | (account.frozenByIssuer ? FROZEN_BY_ISSUER : 0) | (account.consentWithdrawn ? CONSENT_WITHDRAWN : 0)
   })
 );
-var HasConsents = mark(128);
-var ListedConsents = struct({
+var Consents = struct({
   restricted: flag,
   members: checked(
     list(u8, struct({ member: u16, consent: oneOf("kind of consent", 1, ["given", "withdrawn"]) })),
@@ -3803,17 +3823,19 @@ var ListedConsents = struct({
     "an asset's consents are out of order"
   )
 });
-var Consents = {
+var AssetTail = struct({ goods: Goods, issuer: i64, issued: i128 });
+var AssetFields = {
   read(input) {
-    if (!HasConsents.read(input)) return { restricted: false, members: [] };
-    const consents = ListedConsents.read(input);
-    wellFormed(consents.restricted || consents.members.length > 0, "an open asset has no bytes for its consents");
-    return consents;
+    const id = AssetId.read(input);
+    const powers2 = IssuerPowers.read(input);
+    const consents = powers2.includes("consent") ? Consents.read(input) : { restricted: false, members: [] };
+    return { id, powers: powers2, consents, ...AssetTail.read(input) };
   },
-  write(consents, output) {
-    const any = consents.restricted || consents.members.length > 0;
-    HasConsents.write(any, output);
-    if (any) ListedConsents.write(consents, output);
+  write(asset, output) {
+    AssetId.write(asset.id, output);
+    IssuerPowers.write(asset.powers, output);
+    if (asset.powers.includes("consent")) Consents.write(asset.consents, output);
+    AssetTail.write(asset, output);
   }
 };
 var RecordKey = union(
@@ -3837,7 +3859,7 @@ var RegisterRecord = union(
   1,
   {
     account: AccountFields,
-    asset: struct({ id: AssetId, consents: Consents, goods: Goods, issuer: i64, issued: i128 }),
+    asset: AssetFields,
     hold: struct({
       id: HoldId,
       bodyHash: hash,
@@ -4052,6 +4074,7 @@ var ReferencedRecords = class {
         return this.#setMemberConsent(operation);
       case "set-account-consent":
       case "set-issuer-freeze":
+        this.#requirePower(operation.asset, operation.type === "set-issuer-freeze" ? "freeze" : "consent");
         return this.#requireIssued(operation.asset, operation.account);
     }
   }
@@ -4074,16 +4097,16 @@ var ReferencedRecords = class {
     this.account(terms.poster);
     this.account(terms.releaser);
   }
-  #define({
-    asset,
-    goods,
-    issuer,
-    restricted = goods.type === "currency"
-  }) {
+  #define({ asset, goods, issuer, powers: powers2 = [] }) {
     const member = memberOfAsset(asset);
     wellFormed(this.account(issuer).member === member, `the issuer of ${asset} must be an account of its member`);
     wellFormed(!this.#defined.has(asset), `${asset} is defined twice`);
-    this.#defined.set(asset, { goods, issuer, consents: { restricted, members: [] } });
+    this.#defined.set(asset, {
+      goods,
+      issuer,
+      powers: powers2,
+      consents: { restricted: powers2.includes("consent"), members: [] }
+    });
   }
   #open({ account, asset, keys }) {
     wellFormed(account >= 0n && account < 2n ** 53n, "a new account's number is at least 0, and below 2^53");
@@ -4102,7 +4125,11 @@ var ReferencedRecords = class {
     const others = this.asset(asset).consents.members.filter((named) => named.member !== member);
     this.#changeConsents(asset, { members: consent === "unset" ? others : [...others, { member, consent }] });
   }
+  #requirePower(id, power) {
+    wellFormed(this.asset(id).powers.includes(power), `the issuer of ${id} lacks the power '${power}'`);
+  }
   #changeConsents(id, change) {
+    this.#requirePower(id, "consent");
     const asset = this.asset(id);
     this.account(asset.issuer);
     this.#defined.set(id, { ...asset, consents: { ...asset.consents, ...change } });
@@ -4260,15 +4287,15 @@ function instant(timeMillis) {
 function sentenceOf(operation, referenced) {
   const account = (number) => `account ${number} at ${memberName(referenced.account(number).member, referenced)}`;
   const amount = (minorUnits, holder) => amountIn(holder, minorUnits, referenced);
+  const warningAbout = (asset) => warning(asset, referenced.asset(asset).powers);
   switch (operation.type) {
     case "transfer": {
       const { from, to } = operation;
       return `Pay ${amount(operation.amount, from)} from ${account(from)} to ${account(to)}.`;
     }
     case "define-asset": {
-      const { asset, goods, issuer, restricted = goods.type === "currency" } = operation;
-      const consent = restricted ? " Other members need that account's consent to hold it." : "";
-      return `Define ${asset} as ${goodsInWords(goods)}. Only ${account(issuer)} may issue and redeem it.${consent}`;
+      const { asset, goods, issuer, powers: powers2 = [] } = operation;
+      return `Define ${asset} as ${goodsInWords(goods)}. Only ${account(issuer)} may issue and redeem it.${warning(asset, powers2)}`;
     }
     case "return": {
       const { from, to, payment, sequence } = operation;
@@ -4279,7 +4306,7 @@ function sentenceOf(operation, referenced) {
     case "redeem":
       return `Redeem ${amount(operation.amount, operation.from)} from ${account(operation.from)}.`;
     case "open-account":
-      return `Open ${account(operation.account)} to hold ${operation.asset}, under ${keysInWords(operation.keys)}.`;
+      return `Open ${account(operation.account)} to hold ${operation.asset}, under ${keysInWords(operation.keys)}.${warningAbout(operation.asset)}`;
     case "set-status": {
       const which = account(operation.account);
       return { open: `Thaw ${which}.`, frozen: `Freeze ${which}.`, closed: `Close ${which}, for good.` }[operation.status];
@@ -4290,7 +4317,7 @@ function sentenceOf(operation, referenced) {
       const { from, to, poster, releaser, expiresMillis } = operation;
       const expiry = expiresMillis === 0n ? "never expires" : `expires after ${instant(expiresMillis)}`;
       const held = `Hold ${amount(operation.amount, from)} in ${account(from)} for ${account(to)}.`;
-      return `${held} It can be paid out by ${account(poster)} and released by ${account(releaser)}, and ${expiry}. The payee and the payer's member together can release it too.`;
+      return `${held} It can be paid out by ${account(poster)} and released by ${account(releaser)}, and ${expiry}. The payee and the payer's member together can release it too.${warningAbout(referenced.account(from).asset)}`;
     }
     case "post-hold": {
       const { from, to } = referenced.terms(operation.hold);
@@ -4317,6 +4344,11 @@ function sentenceOf(operation, referenced) {
     case "set-issuer-freeze":
       return `${operation.frozen ? "Freeze" : "Thaw"} ${account(operation.account)}, as the issuer of ${operation.asset}.`;
   }
+}
+function warning(asset, powers2) {
+  const consent = ` The issuer of ${asset} decides who may open an account in it, and who may be paid.`;
+  const freeze2 = ` The issuer of ${asset} may freeze any account in it, for as long as it likes, and no hold can then be paid out of that account or into it.`;
+  return (powers2.includes("consent") ? consent : "") + (powers2.includes("freeze") ? freeze2 : "");
 }
 function goodsInWords(goods) {
   const what = goods.type === "currency" ? goods.name : `${goods.commodity}, grade ${goods.grade}, crop of ${goods.cropYear}, in ${goods.measure}`;
@@ -5807,8 +5839,8 @@ function isStatementCsv(text2) {
 function operationFields(operation) {
   switch (operation.type) {
     case "define-asset": {
-      const { goods, restricted, ...rest2 } = operation;
-      return { ...rest2, ...goodsFields(goods), ...restricted && { restricted } };
+      const { goods, powers: powers2 = [], ...rest2 } = operation;
+      return { ...rest2, ...goodsFields(goods), ...powers2.length > 0 && { powers: [...powers2] } };
     }
     case "open-account":
     case "rekey":

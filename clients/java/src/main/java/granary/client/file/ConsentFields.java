@@ -6,14 +6,14 @@ import granary.protocol.transaction.Consent;
 import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
 
-/** Writes as JSON what an issuer has decided about its asset, or about one account. */
+/** Writes as JSON an issuer's powers, and what it has decided about its asset, or about one account. */
 public final class ConsentFields {
     private ConsentFields() {}
 
     public static ObjectNode of(Asset asset) {
-        ObjectNode json = JsonNodeFactory.instance
-                .objectNode()
-                .put("restricted", asset.consents().restricted());
+        ObjectNode json = JsonNodeFactory.instance.objectNode();
+        asset.powers().names().forEach(json.putArray("powers")::add);
+        json.put("restricted", asset.consents().restricted());
         asset.consents().membersWith(Consent.GIVEN).forEach(json.putArray("consent_given_to")::add);
         asset.consents().membersWith(Consent.WITHDRAWN).forEach(json.putArray("consent_withdrawn_from")::add);
         return json;

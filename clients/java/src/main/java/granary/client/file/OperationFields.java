@@ -5,6 +5,7 @@ import granary.protocol.transaction.AssetId;
 import granary.protocol.transaction.Consent;
 import granary.protocol.transaction.Goods;
 import granary.protocol.transaction.HoldId;
+import granary.protocol.transaction.IssuerPowers;
 import granary.protocol.transaction.Keyring;
 import granary.protocol.transaction.Operation;
 import java.time.Instant;
@@ -20,12 +21,15 @@ public final class OperationFields {
         return switch (operation) {
             case Operation.Transfer(long from, long to, long amount) ->
                 type("transfer").put("from", from).put("to", to).put("amount", amount);
-            case Operation.DefineAsset(AssetId asset, Goods goods, long issuer, boolean restricted) -> {
+            case Operation.DefineAsset(AssetId asset, Goods goods, long issuer, IssuerPowers powers) -> {
                 ObjectNode json = type("define-asset")
                         .put("asset", asset.toString())
                         .put("issuer", issuer)
                         .setAll(of(goods));
-                yield restricted ? json.put("restricted", true) : json;
+                if (!powers.isEmpty()) {
+                    powers.names().forEach(json.putArray("powers")::add);
+                }
+                yield json;
             }
             case Operation.Issue(AssetId asset, long to, long amount) ->
                 type("issue").put("to", to).put("amount", amount).put("asset", asset.toString());

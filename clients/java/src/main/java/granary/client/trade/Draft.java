@@ -9,6 +9,7 @@ import granary.protocol.crypto.PublicKey;
 import granary.protocol.crypto.Signature;
 import granary.protocol.crypto.Signer;
 import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.ProtocolVersions;
 import granary.protocol.genesis.Signable;
 import granary.protocol.transaction.Authorisation;
 import granary.protocol.transaction.Operation;
@@ -45,6 +46,7 @@ public final class Draft {
 
     /** The caller checks the signatures. */
     Draft(TransactionBody body, ProofBundle known, Map<PublicKey, Signature> signatures) {
+        requireActive(body, known);
         bodies = BodySeries.from(body, known.genesis().timing());
         int signedBytes = body.encode().length + body.signers().size() * Authorisation.encodedBytes(0, bodies.size());
         if (signedBytes > Transaction.MAX_BYTES) {
@@ -154,7 +156,7 @@ public final class Draft {
 
     /**
      * Returns this draft, once the ledger has borne out what its proofs of ended epochs say of an account's asset and
-     * member, an asset's goods and issuer, and a hold's terms. Retired keys can forge such proofs, so a reader that can
+     * member, an asset's goods, issuer and powers, and a hold's terms. Retired keys can forge such proofs, so a reader that can
      * reach the ledger calls this before it relies on them. Nothing is read for a proof of the reader's own epoch.
      */
     public Draft confirmedBy(ProofBundle present) {
@@ -322,6 +324,19 @@ public final class Draft {
                 body.withTicket(null).hash(),
                 deadlineMillis,
                 parties.stream().map(Party::origin).distinct().sorted().toList());
+    }
+
+    private static void requireActive(TransactionBody body, ProofBundle known) {
+        if (body.version() > ProtocolVersions.FIRST) {
+            String feature = body.ticket() != null
+                    ? "a draft with a deadline"
+                    : body.operations().stream().anyMatch(Operation.Return.class::isInstance)
+                            ? "a return"
+                            : "an issuer's power";
+            ProtocolVersions.lackIn(known.epoch(), body.version(), feature).ifPresent(words -> {
+                throw Reason.INACTIVE_VERSION.because(words);
+            });
+        }
     }
 
     private static TradeException tooLarge() {

@@ -6,6 +6,7 @@ import granary.protocol.transaction.AssetId;
 import granary.protocol.transaction.Consent;
 import granary.protocol.transaction.Goods;
 import granary.protocol.transaction.HoldId;
+import granary.protocol.transaction.IssuerPowers;
 import granary.protocol.transaction.Keyring;
 import granary.protocol.transaction.Operation;
 import java.time.Instant;
@@ -27,19 +28,15 @@ public final class OperationDescriptions {
         return switch (operation) {
             case Operation.Transfer(long from, long to, long amount) ->
                 "Pay %s from %s to %s.".formatted(amount(amount, from), account(from), account(to));
-            case Operation.DefineAsset(AssetId id, Goods goods, long issuer, boolean restricted) ->
+            case Operation.DefineAsset(AssetId id, Goods goods, long issuer, IssuerPowers powers) ->
                 "Define %s as %s. Only %s may issue and redeem it.%s"
-                        .formatted(
-                                id,
-                                of(goods),
-                                account(issuer),
-                                restricted ? " Other members need that account's consent to hold it." : "");
+                        .formatted(id, of(goods), account(issuer), warning(id, powers));
             case Operation.Issue(AssetId id, long to, long amount) ->
                 "Issue %s to %s.".formatted(amount(amount, id), account(to));
             case Operation.Redeem(AssetId id, long from, long amount) ->
                 "Redeem %s from %s.".formatted(amount(amount, id), account(from));
             case Operation.OpenAccount(long number, AssetId id, Keyring keys) ->
-                "Open %s to hold %s, under %s.".formatted(account(number), id, of(keys));
+                "Open %s to hold %s, under %s.%s".formatted(account(number), id, of(keys), warning(id));
             case Operation.SetStatus(long number, AccountStatus status) ->
                 switch (status) {
                     case OPEN -> "Thaw %s.".formatted(account(number));
@@ -96,8 +93,20 @@ public final class OperationDescriptions {
         return keys.keys().size() == 1 ? "the key " + all : "any %d of the keys %s".formatted(keys.threshold(), all);
     }
 
+    /** Says what the issuer may do to the asset's holders, which a lender must read. Each sentence follows a space. */
+    public static String warning(AssetId asset, IssuerPowers powers) {
+        String consent = " The issuer of %s decides who may open an account in it, and who may be paid.";
+        String freeze =
+                " The issuer of %s may freeze any account in it, for as long as it likes, and no hold can then be paid out of that account or into it.";
+        return (powers.consent() ? consent.formatted(asset) : "") + (powers.freeze() ? freeze.formatted(asset) : "");
+    }
+
+    private String warning(AssetId asset) {
+        return referenced == null ? "" : warning(asset, referenced.asset(asset).powers());
+    }
+
     private String hold(Operation.PlaceHold terms) {
-        return "Hold %s in %s for %s. It can be paid out by %s and released by %s, and %s. The payee and the payer's member together can release it too."
+        return "Hold %s in %s for %s. It can be paid out by %s and released by %s, and %s. The payee and the payer's member together can release it too.%s"
                 .formatted(
                         amount(terms.amount(), terms.from()),
                         account(terms.from()),
@@ -106,7 +115,10 @@ public final class OperationDescriptions {
                         account(terms.releaser()),
                         terms.expiresMillis() == Operation.PlaceHold.NEVER
                                 ? "never expires"
-                                : "expires after " + Instant.ofEpochMilli(terms.expiresMillis()));
+                                : "expires after " + Instant.ofEpochMilli(terms.expiresMillis()),
+                        referenced == null
+                                ? ""
+                                : warning(referenced.account(terms.from()).asset()));
     }
 
     private String post(HoldId id, long amount) {

@@ -10,6 +10,7 @@ import granary.protocol.transaction.AssetId;
 import granary.protocol.transaction.Consent;
 import granary.protocol.transaction.Goods;
 import granary.protocol.transaction.HoldId;
+import granary.protocol.transaction.IssuerPowers;
 import granary.protocol.transaction.Keyring;
 import granary.protocol.transaction.Operation;
 import granary.protocol.transaction.TransactionBody;
@@ -86,12 +87,7 @@ public final class OperationJson {
             case "transfer" ->
                 new Operation.Transfer(in.account("from"), in.account("to"), amount(in, in.account("from")));
             case "return" -> giveBack(in);
-            case "define-asset" ->
-                new Operation.DefineAsset(
-                        asset(in),
-                        goods(in),
-                        in.account("issuer"),
-                        in.has("restricted") ? in.flag("restricted") : goods(in).isRestrictedByDefault());
+            case "define-asset" -> new Operation.DefineAsset(asset(in), goods(in), in.account("issuer"), powers(in));
             case "issue" -> new Operation.Issue(asset(in), in.account("to"), amount(in, in.account("to")));
             case "redeem" -> new Operation.Redeem(asset(in), in.account("from"), amount(in, in.account("from")));
             case "open-account" -> new Operation.OpenAccount(newNumber(in), asset(in), keys(in));
@@ -198,6 +194,14 @@ public final class OperationJson {
                 .orElseThrow(() -> Reason.MALFORMED.because("\"status\" must be open, frozen or closed"));
     }
 
+    private static IssuerPowers powers(StrictJsonObject in) {
+        return in.has("powers")
+                ? IssuerPowers.named(in.list("powers").stream()
+                        .map(name -> name.asString(""))
+                        .toList())
+                : IssuerPowers.NONE;
+    }
+
     private static Consent consent(StrictJsonObject in) {
         String word = in.text("consent");
         return Stream.of(Consent.values())
@@ -227,8 +231,8 @@ public final class OperationJson {
             case Operation.PlaceHold terms -> withAmount(out, terms.amount(), terms.from());
             case Operation.PostHold(HoldId hold, long amount) ->
                 withAmount(out, amount, referenced.terms(hold).from());
-            case Operation.DefineAsset definition -> out.put("restricted", definition.restricted());
-            case Operation.IssuerControl _,
+            case Operation.DefineAsset _,
+                    Operation.IssuerControl _,
                     Operation.OpenAccount _,
                     Operation.SetStatus _,
                     Operation.Rekey _,

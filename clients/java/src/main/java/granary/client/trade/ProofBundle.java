@@ -228,7 +228,9 @@ public final class ProofBundle {
             case Asset old ->
                 proofOf(old.key())
                         .record(Asset.class)
-                        .filter(now -> now.goods().equals(old.goods()) && now.issuer() == old.issuer())
+                        .filter(now -> now.goods().equals(old.goods())
+                                && now.issuer() == old.issuer()
+                                && now.powers().equals(old.powers()))
                         .isPresent();
             // Only a hold can leave the register, so its absence shows no forgery, and has a reason of its own.
             case Hold old -> hold(old.id()).terms().equals(old.terms());

@@ -192,6 +192,13 @@ final class ReferencedRecords {
     private void control(Operation.IssuerControl control) {
         Asset asset = asset(control.asset());
         account(asset.issuer());
+        if (!asset.powers().permit(control)) {
+            throw Reason.MALFORMED.because(
+                    "the issuer of %s lacks the power %s. An asset's powers are declared when it is defined, and none can be added"
+                            .formatted(
+                                    asset.id(),
+                                    control instanceof Operation.SetIssuerFreeze ? "to freeze" : "of consent"));
+        }
         switch (control) {
             case Operation.SetRestricted(AssetId id, boolean restricted) ->
                 changed.put(id, asset.withConsents(asset.consents().withRestricted(restricted)));

@@ -24,6 +24,8 @@ public final class TradeException extends RuntimeException {
         TOO_LARGE,
         /** The payee holds another bank's money, and no route can carry the payment there now. */
         NO_ROUTE,
+        /** It needs a version of the protocol that the ledger's members have not activated yet. */
+        INACTIVE_VERSION,
         /** No executor proved a record in time. This is the only reason for which trying again may help. */
         UNANSWERED;
 

@@ -13,6 +13,9 @@ import granary.protocol.keys.Claim;
 import granary.protocol.keys.Fingerprint;
 import granary.protocol.keys.KeyLog;
 import granary.protocol.keys.PaymentKey;
+import granary.protocol.transaction.AssetId;
+import granary.protocol.transaction.Goods;
+import granary.protocol.transaction.IssuerPowers;
 import granary.protocol.transaction.Operation;
 import granary.protocol.transaction.Origins;
 import granary.protocol.transaction.TransactionBody;
@@ -21,6 +24,7 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
 class DraftTest {
@@ -114,6 +118,48 @@ class DraftTest {
         assertThatThrownBy(() -> Draft.read(honest.toJson().put("body", body), VERIFIER))
                 .hasFieldOrPropertyWithValue("reason", TradeException.Reason.BAD_DRAFT)
                 .hasMessageContaining("a claim on payment keys");
+    }
+
+    @Test
+    void aLenderReadsWhetherTheIssuerCanBlockItsLien() {
+        String lien = "{'type':'place-hold','from':%d,'to':%d,'amount':'3','asset':'%s','poster':1000,'releaser':1000}";
+
+        assertThat(DraftSummary.of(Market.draft(lien.formatted(1001, 1002, "USD@0"), ""), Set.of())
+                        .text())
+                .contains("The issuer of USD@0 may freeze any account");
+        assertThat(DraftSummary.of(Market.draft(lien.formatted(1003, 1004, "WHEAT@0"), ""), Set.of())
+                        .text())
+                .doesNotContain("issuer");
+    }
+
+    @Test
+    void aPowerThatTheAssetLacksIsRefused() {
+        assertThatThrownBy(() ->
+                        Market.read("{'type':'set-issuer-freeze','asset':'WHEAT@0','account':1003,'frozen':true}"))
+                .hasMessageContaining("the issuer of WHEAT@0 lacks the power to freeze");
+        assertThatThrownBy(() -> Market.read("{'type':'set-restricted','asset':'USD@0','restricted':true}"))
+                .hasMessageContaining("the issuer of USD@0 lacks the power of consent");
+    }
+
+    @Test
+    void aLedgerOfVersionTwoTakesNoDraftOfVersionThree() {
+        Function<Operation, Draft> drafting = operation -> Draft.of(
+                Market.ID,
+                List.of(operation),
+                "",
+                Bytes.EMPTY,
+                Market.proofBundle(Market.GENESIS.atVersion(2)),
+                Market.EMPTY,
+                List.of());
+        var euros = new Goods.Currency("euro", 2);
+        Draft plain = drafting.apply(new Operation.DefineAsset(new AssetId(0, "EUR"), euros, 1000));
+
+        assertThatThrownBy(() -> plain.until(plain.closesMillis() + 1))
+                .hasMessageContaining("a draft with a deadline needs version 3 of the protocol");
+        assertThatThrownBy(() -> drafting.apply(
+                        new Operation.DefineAsset(new AssetId(0, "EUR"), euros, 1000, IssuerPowers.FREEZE)))
+                .hasMessageContaining(
+                        "an issuer's power needs version 3 of the protocol, and this ledger still runs version 2");
     }
 
     @Test

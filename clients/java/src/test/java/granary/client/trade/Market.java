@@ -13,6 +13,7 @@ import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.GenesisFile;
 import granary.protocol.register.Account;
 import granary.protocol.register.Asset;
+import granary.protocol.register.AssetConsents;
 import granary.protocol.register.Hold;
 import granary.protocol.register.LeafRange;
 import granary.protocol.register.MemberBook;
@@ -25,6 +26,7 @@ import granary.protocol.transaction.AccountStatus;
 import granary.protocol.transaction.AssetId;
 import granary.protocol.transaction.Goods;
 import granary.protocol.transaction.HoldId;
+import granary.protocol.transaction.IssuerPowers;
 import granary.protocol.transaction.Keyring;
 import granary.protocol.transaction.Operation;
 import granary.protocol.transaction.TransactionId;
@@ -42,7 +44,7 @@ import java.util.stream.Stream;
 /** A few accounts, assets and holds, for code that takes proofs as verified. Their seal is real, but is not of them. */
 final class Market {
     private static final Path VECTORS = Path.of("../../docs/vectors");
-    static final Genesis GENESIS = GenesisFile.read(VECTORS.resolve("genesis.json"));
+    static final Genesis GENESIS = GenesisFile.read(VECTORS.resolve("genesis-3.json"));
     static final TransactionId ID = TransactionId.at(1_800_000_000_000L, new SplittableRandom(1));
     static final AssetId UNIT = new AssetId(0, "UNIT");
     static final AssetId USD = new AssetId(0, "USD");
@@ -59,7 +61,13 @@ final class Market {
             account(1004, WHEAT, AccountStatus.FROZEN, keys(1, "mill")),
             new MemberBook(0, 0, 5, 1, 1004),
             new Asset(UNIT, new Goods.Currency("units", 0), 1000, BigInteger.ZERO),
-            new Asset(USD, new Goods.Currency("dollars", 2), 1000, BigInteger.ZERO),
+            new Asset(
+                    USD,
+                    new Goods.Currency("dollars", 2),
+                    1000,
+                    BigInteger.ZERO,
+                    IssuerPowers.FREEZE,
+                    AssetConsents.OPEN),
             new Asset(WHEAT, new Goods.Grain("wheat", "HRW 2", 2027, "bushels", 3), 1000, BigInteger.ZERO),
             new Hold(
                     LIEN,
@@ -72,7 +80,11 @@ final class Market {
     private Market() {}
 
     static ProofBundle proofBundle() {
-        return new ProofBundle(GENESIS, key -> {
+        return proofBundle(GENESIS);
+    }
+
+    static ProofBundle proofBundle(Genesis genesis) {
+        return new ProofBundle(genesis, key -> {
             RegisterRecord record = RECORDS.stream()
                     .filter(each -> each.key().equals(key))
                     .findFirst()

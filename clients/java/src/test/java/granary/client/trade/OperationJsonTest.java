@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import granary.client.trade.TradeException.Reason;
+import granary.protocol.transaction.IssuerPowers;
 import granary.protocol.transaction.Operation;
 import java.util.Collections;
 import java.util.List;
@@ -49,18 +50,19 @@ class OperationJsonTest {
             delimiter = '|',
             quoteCharacter = '"',
             value = {
-                "'currency':'euro'|true",
-                "'currency':'euro','restricted':false|false",
-                "'commodity':'rye','grade':'2','crop_year':2027,'measure':'t'|false",
-                "'commodity':'rye','grade':'2','crop_year':2027,'measure':'t','restricted':true|true"
+                "'currency':'euro'|false|false",
+                "'currency':'euro','powers':[]|false|false",
+                "'currency':'euro','powers':['freeze','consent']|true|true",
+                "'commodity':'rye','grade':'2','crop_year':2027,'measure':'t','powers':['freeze']|false|true"
             })
-    void onlyACurrencyIsRestrictedUnlessItsDefinitionSays(String fields, boolean restricted) {
+    void anIssuerHasOnlyThePowersThatTheDefinitionNames(String fields, boolean consent, boolean freeze) {
         Draft draft =
                 Market.draft("{'type':'define-asset','asset':'NEW@0','issuer':1000,'scale':1," + fields + "}", "");
 
         assertThat(OperationJson.read(OperationJson.write(draft.body(), draft.proofBundle()), Market.proofBundle()))
                 .isEqualTo(draft.body().operations())
-                .allMatch(operation -> ((Operation.DefineAsset) operation).restricted() == restricted);
+                .allMatch(operation ->
+                        ((Operation.DefineAsset) operation).powers().equals(new IssuerPowers(consent, freeze)));
     }
 
     @Test

@@ -156,7 +156,7 @@ class AccountRulesTest {
         tight.by(COOPERATIVE, 0)
                 .settle(
                         new PlaceHold(0, 1, 1, 1, 1, PlaceHold.NEVER),
-                        new DefineAsset(WHEAT, GOODS, 0, false),
+                        new DefineAsset(WHEAT, GOODS, 0),
                         freeze(0),
                         new Rekey(0, keys(1, 70)));
         tight.by(BANK).settle(open(7, UNIT));

@@ -51,8 +51,8 @@ class AssetRulesTest {
     AssetRulesTest() {
         market.by(BANK, COOPERATIVE, 0, 1)
                 .settle(
-                        new DefineAsset(CASH, GOODS, 1, false),
-                        new DefineAsset(WHEAT, new Goods.Grain("Wheat", "No. 2", 2026, "bushels", 0), 0, false),
+                        new DefineAsset(CASH, GOODS, 1),
+                        new DefineAsset(WHEAT, new Goods.Grain("Wheat", "No. 2", 2026, "bushels", 0), 0),
                         open(7, CASH),
                         open(9, CASH),
                         open(11, CASH),
@@ -66,22 +66,20 @@ class AssetRulesTest {
     void assetIsDefinedOnceByAMemberTogetherWithAnAccountOfItsOwn() {
         var oats = new AssetId(0, "OATS");
 
-        assertThat(market.by(COOPERATIVE).run(new DefineAsset(oats, GOODS, 2, false)))
-                .isEqualTo(MISSING_SIGNER);
-        assertThat(market.by(2, BANK).run(new DefineAsset(oats, GOODS, 2, false)))
-                .isEqualTo(MISSING_SIGNER);
-        assertThat(market.by(COOPERATIVE, 3).run(new DefineAsset(oats, GOODS, 3, false)))
+        assertThat(market.by(COOPERATIVE).run(new DefineAsset(oats, GOODS, 2))).isEqualTo(MISSING_SIGNER);
+        assertThat(market.by(2, BANK).run(new DefineAsset(oats, GOODS, 2))).isEqualTo(MISSING_SIGNER);
+        assertThat(market.by(COOPERATIVE, 3).run(new DefineAsset(oats, GOODS, 3)))
                 .isEqualTo(NOT_PERMITTED);
-        assertThat(market.by(COOPERATIVE, 2).run(new DefineAsset(UNIT, GOODS, 2, false)))
+        assertThat(market.by(COOPERATIVE, 2).run(new DefineAsset(UNIT, GOODS, 2)))
                 .isEqualTo(ALREADY_EXISTS);
-        assertThat(market.by(COOPERATIVE).run(new DefineAsset(oats, GOODS, NO_ACCOUNT, false)))
+        assertThat(market.by(COOPERATIVE).run(new DefineAsset(oats, GOODS, NO_ACCOUNT)))
                 .isEqualTo(UNKNOWN_ACCOUNT);
-        assertThat(market.by(COOPERATIVE, 2).run(freeze(2), new DefineAsset(oats, GOODS, 2, false)))
+        assertThat(market.by(COOPERATIVE, 2).run(freeze(2), new DefineAsset(oats, GOODS, 2)))
                 .isEqualTo(ACCOUNT_FROZEN);
-        assertThat(market.by(COOPERATIVE, 2).run(new DefineAsset(WHEAT, GOODS, 2, false)))
+        assertThat(market.by(COOPERATIVE, 2).run(new DefineAsset(WHEAT, GOODS, 2)))
                 .isEqualTo(ALREADY_EXISTS);
 
-        market.by(COOPERATIVE, EMPTY_ACCOUNT).settle(new DefineAsset(oats, GOODS, EMPTY_ACCOUNT, false));
+        market.by(COOPERATIVE, EMPTY_ACCOUNT).settle(new DefineAsset(oats, GOODS, EMPTY_ACCOUNT));
         assertThat(market.by(COOPERATIVE).run(close(EMPTY_ACCOUNT))).isEqualTo(ACCOUNT_IN_USE);
     }
 
@@ -138,7 +136,7 @@ class AssetRulesTest {
     @Test
     void openedAccountCanBeAnIssuer() {
         var scrip = new AssetId(1, "SCRIP");
-        market.by(BANK, 7).settle(new DefineAsset(scrip, GOODS, 7, false), open(13, scrip), new Issue(scrip, 13, 5));
+        market.by(BANK, 7).settle(new DefineAsset(scrip, GOODS, 7), open(13, scrip), new Issue(scrip, 13, 5));
 
         assertThat(market.entries().getLast().counterparty()).isEqualTo(7);
         assertThat(market.account(7).balance()).isEqualTo(1000);
@@ -171,8 +169,7 @@ class AssetRulesTest {
     @Test
     void memberHasAThousandAssetsAtMost() {
         Transaction[] definitions = IntStream.range(0, Catalogue.MAX_ASSETS)
-                .mapToObj(serial ->
-                        market.by(BANK, 1).sign(new DefineAsset(new AssetId(1, "A" + serial), GOODS, 1, false)))
+                .mapToObj(serial -> market.by(BANK, 1).sign(new DefineAsset(new AssetId(1, "A" + serial), GOODS, 1)))
                 .toArray(Transaction[]::new);
 
         assertThat(market.run(definitions)).containsOnlyOnce(REGISTER_FULL).endsWith(SETTLED, REGISTER_FULL);

@@ -67,7 +67,7 @@ public final class Fixture {
     }
 
     Fixture(List<Long> balances, int members, RecordLimits limits) {
-        var unit = new DefineAsset(UNIT, new Goods.Currency("Unit", 0), balances.size() > members ? members : 0, false);
+        var unit = new DefineAsset(UNIT, new Goods.Currency("Unit", 0), balances.size() > members ? members : 0);
         opening = OpeningAccounts.of(
                 List.of(unit),
                 IntStream.range(0, balances.size())
@@ -81,16 +81,15 @@ public final class Fixture {
                                 .toList()))
                 .toList();
         genesis = new Genesis(
-                        "test",
-                        START_MILLIS,
-                        TIMING,
-                        Capacity.standard(members, 4).withLimits(limits),
-                        IntStream.range(0, members)
-                                .mapToObj(member -> new Member("member " + member, keyOf(-1 - member)))
-                                .toList(),
-                        committees,
-                        opening.pin())
-                .atVersion(2);
+                "test",
+                START_MILLIS,
+                TIMING,
+                Capacity.standard(members, 4).withLimits(limits),
+                IntStream.range(0, members)
+                        .mapToObj(member -> new Member("member " + member, keyOf(-1 - member)))
+                        .toList(),
+                committees,
+                opening.pin());
     }
 
     static PublicKey keyOf(long account) {

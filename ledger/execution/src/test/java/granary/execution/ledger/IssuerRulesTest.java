@@ -34,8 +34,10 @@ import granary.execution.ledger.rules.TransactionContext;
 import granary.execution.ledger.rules.VerifiedTransaction;
 import granary.execution.ledger.rules.WorkingState;
 import granary.protocol.state.Entry;
+import granary.protocol.state.Outcome;
 import granary.protocol.transaction.AssetId;
 import granary.protocol.transaction.HoldId;
+import granary.protocol.transaction.IssuerPowers;
 import granary.protocol.transaction.Operation;
 import granary.protocol.transaction.Operation.DefineAsset;
 import granary.protocol.transaction.Operation.Issue;
@@ -51,6 +53,8 @@ import granary.protocol.transaction.Operation.SetRestricted;
 import granary.protocol.transaction.Operation.Transfer;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The bank's account 1 issues its dollars. Its own customer has an account, and so has a farmer at the cooperative. */
 class IssuerRulesTest {
@@ -63,7 +67,7 @@ class IssuerRulesTest {
     IssuerRulesTest() {
         market.by(ISSUER, BANK, COOPERATIVE)
                 .settle(
-                        new DefineAsset(CASH, GOODS, ISSUER),
+                        new DefineAsset(CASH, GOODS, ISSUER, IssuerPowers.CONSENT_AND_FREEZE),
                         open(CUSTOMER, CASH),
                         open(FARMER, CASH),
                         new Issue(CASH, CUSTOMER, 100),
@@ -71,7 +75,7 @@ class IssuerRulesTest {
     }
 
     @Test
-    void newCurrencyNeedsItsIssuersSignatureOnEachAccountAtAnotherMember() {
+    void restrictedAssetNeedsItsIssuersSignatureOnEachAccountAtAnotherMember() {
         assertThat(market.by(COOPERATIVE).run(open(8, CASH))).isEqualTo(NO_CONSENT);
         assertThat(market.by(COOPERATIVE, BANK).run(open(8, CASH))).isEqualTo(NO_CONSENT);
 
@@ -90,14 +94,32 @@ class IssuerRulesTest {
     }
 
     @Test
-    void restrictingAnOpenAssetLeavesItsAccountsWorking() {
-        market.by(BANK).settle(open(9, UNIT));
-        market.by(2).settle(new SetRestricted(UNIT, true));
+    void restrictingAnAssetAgainLeavesItsAccountsWorking() {
+        market.by(ISSUER).settle(new SetRestricted(CASH, false));
+        market.by(COOPERATIVE).settle(open(8, CASH));
+        market.by(ISSUER).settle(new SetRestricted(CASH, true));
 
-        market.by(3).settle(new Transfer(3, 9, 5));
-        assertThat(market.by(BANK).run(open(11, UNIT))).isEqualTo(NO_CONSENT);
-        market.by(2, BANK).settle(new SetRestricted(UNIT, false));
-        market.by(BANK).settle(open(11, UNIT));
+        market.by(FARMER).settle(new Transfer(FARMER, 8, 5));
+        assertThat(market.by(COOPERATIVE).run(open(10, CASH))).isEqualTo(NO_CONSENT);
+    }
+
+    /** So a lender that has read the asset's record knows whether its lien can ever be blocked. */
+    @ParameterizedTest
+    @CsvSource({"false, false", "true, false", "false, true"})
+    void issuerHasOnlyThePowersThatItsAssetDeclared(boolean consent, boolean freeze) {
+        market.by(0, COOPERATIVE)
+                .settle(new DefineAsset(WHEAT, GOODS, 0, new IssuerPowers(consent, freeze)), open(8, WHEAT));
+
+        for (Operation decision : List.of(
+                new SetRestricted(WHEAT, true),
+                new SetMemberConsent(WHEAT, 1, WITHDRAWN),
+                new SetAccountConsent(WHEAT, 8, WITHDRAWN))) {
+            assertThat(market.by(0, COOPERATIVE).run(decision)).isEqualTo(consent ? SETTLED : NOT_PERMITTED);
+        }
+        assertThat(market.by(0, COOPERATIVE).run(new SetIssuerFreeze(WHEAT, 8, true)))
+                .isEqualTo(freeze ? SETTLED : NOT_PERMITTED);
+        assertThat(market.by(0, COOPERATIVE).run(new DefineAsset(WHEAT, GOODS, 0, IssuerPowers.CONSENT_AND_FREEZE)))
+                .isEqualTo(Outcome.ALREADY_EXISTS);
     }
 
     @Test
@@ -122,7 +144,10 @@ class IssuerRulesTest {
         assertThat(market.by(CUSTOMER).run(new Transfer(CUSTOMER, FARMER, 1))).isEqualTo(NO_CONSENT);
         var euros = new AssetId(1, "EUR");
         market.by(ISSUER, BANK, COOPERATIVE)
-                .settle(new DefineAsset(euros, GOODS, ISSUER), open(8, euros), new Issue(euros, 8, 1));
+                .settle(
+                        new DefineAsset(euros, GOODS, ISSUER, IssuerPowers.CONSENT),
+                        open(8, euros),
+                        new Issue(euros, 8, 1));
     }
 
     @Test
@@ -178,7 +203,7 @@ class IssuerRulesTest {
                         freeze(FARMER),
                         thaw(FARMER),
                         new Rekey(FARMER, keys(1, FARMER, 8)),
-                        new DefineAsset(WHEAT, GOODS, FARMER));
+                        new DefineAsset(WHEAT, GOODS, FARMER, IssuerPowers.CONSENT));
         market.by(ISSUER).settle(new SetAccountConsent(CASH, FARMER, GIVEN));
         assertThat(market.by(FARMER).run(pay)).isEqualTo(FROZEN_BY_ISSUER);
 

@@ -154,7 +154,7 @@ public final class LedgerCost {
                 IntStream.range(0, LEGS)
                         .<Operation>mapToObj(step -> filling || step < LEGS - 1
                                 ? new DefineAsset(
-                                        new AssetId(member, serial + "-" + step), Market.GOODS, MEMBERS + member, false)
+                                        new AssetId(member, serial + "-" + step), Market.GOODS, MEMBERS + member)
                                 : new Transfer(0, 0, 0))
                         .toList());
     }

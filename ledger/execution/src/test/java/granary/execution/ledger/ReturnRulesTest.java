@@ -151,7 +151,7 @@ class ReturnRulesTest {
         assertThat(longest + " " + body.withReference("x".repeat(80)).reference())
                 .hasSize(References.MAX_BYTES);
         assertThatThrownBy(() -> body.withReference("é".repeat(41))).isInstanceOf(MalformedException.class);
-        assertThat(body.isOfRelease02()).isFalse();
+        assertThat(body.version()).isEqualTo(3);
     }
 
     /** Returns the height. The payee's entry is that block's second. */

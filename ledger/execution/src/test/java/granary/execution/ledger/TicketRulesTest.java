@@ -141,7 +141,7 @@ class TicketRulesTest {
         assertThat(block.attestation())
                 .isEqualTo(model.attestationOf(header))
                 .isEqualTo(restarted.apply(header, transactions).attestation());
-        assertThat(body.isOfRelease02()).isEqualTo(ticket == null);
+        assertThat(body.version()).isEqualTo(ticket == null ? 2 : 3);
         return Fixture.resultsOf(block).getFirst().outcome();
     }
 }

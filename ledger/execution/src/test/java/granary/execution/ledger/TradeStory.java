@@ -28,6 +28,7 @@ import granary.protocol.transaction.Authorisation;
 import granary.protocol.transaction.Consent;
 import granary.protocol.transaction.Goods;
 import granary.protocol.transaction.HoldId;
+import granary.protocol.transaction.IssuerPowers;
 import granary.protocol.transaction.Keyring;
 import granary.protocol.transaction.Operation;
 import granary.protocol.transaction.Operation.DefineAsset;
@@ -56,18 +57,19 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** A short history, truly signed and run by the real ledger, on the network of the published vectors. */
+/** A short history, truly signed and run by the real ledger, on the network of the published vectors. In version 3 it goes on to what that version adds. */
 final class TradeStory {
     static final Path VECTORS = Path.of("../..", "docs", "vectors");
     static final AssetId CASH = new AssetId(0, "USD");
     static final AssetId WHEAT = new AssetId(0, "HRW-2.2026");
+    static final AssetId EUROS = new AssetId(0, "EUR");
     static final long BUYER_CASH = 5;
     static final long SELLER_CASH = 6;
     static final long SELLER_WHEAT = 7;
     static final long BUYER_WHEAT = 8;
 
-    final Genesis genesis = GenesisFile.read(VECTORS.resolve("genesis.json"));
-    final Verifier verifier = new Verifier(genesis, Ed25519.SCHEME);
+    final Genesis genesis;
+    final Verifier verifier;
     final List<Transaction> transactions = new ArrayList<>();
     final List<ExecutedBlock> blocks = new ArrayList<>();
     final Ledger ledger;
@@ -75,11 +77,13 @@ final class TradeStory {
     final HoldId lien;
     final Seal seal;
 
-    TradeStory() {
+    TradeStory(int version) {
+        genesis = GenesisFile.read(VECTORS.resolve("genesis.json")).atVersion(version);
+        verifier = new Verifier(genesis, Ed25519.SCHEME);
         ledger = Ledger.open(
                 genesis,
                 OpeningAccounts.of(
-                        List.of(new DefineAsset(Fixture.UNIT, new Goods.Currency("units", 0), 0, false)),
+                        List.of(new DefineAsset(Fixture.UNIT, new Goods.Currency("units", 0), 0)),
                         IntStream.range(0, 5)
                                 .mapToObj(number -> new OpeningAccounts.Opening(
                                         number, Fixture.UNIT, keys(1, "account:" + number), 1000))),
@@ -87,8 +91,8 @@ final class TradeStory {
         run(sign(
                 Origins.ofMember(0),
                 List.of("member:0", "account:0", "account:1"),
-                new DefineAsset(CASH, new Goods.Currency("US dollar", 2), 0, false),
-                new DefineAsset(WHEAT, new Goods.Grain("Hard red winter wheat", "No. 2", 2026, "bushels", 3), 1, false),
+                new DefineAsset(CASH, new Goods.Currency("US dollar", 2), 0),
+                new DefineAsset(WHEAT, new Goods.Grain("Hard red winter wheat", "No. 2", 2026, "bushels", 3), 1),
                 new OpenAccount(BUYER_CASH, CASH, keys(2, "buyer:0", "buyer:1", "buyer:2")),
                 new OpenAccount(SELLER_CASH, CASH, keys(1, "seller")),
                 new OpenAccount(SELLER_WHEAT, WHEAT, keys(1, "seller")),
@@ -113,20 +117,28 @@ final class TradeStory {
                         new Redeem(CASH, SELLER_CASH, 25_000),
                         new Rekey(SELLER_CASH, keys(2, "seller", "seller:1"))),
                 sign(Origins.ofMember(0), List.of("member:0"), new SetStatus(4, AccountStatus.FROZEN)));
+        if (version >= 3) {
+            useThirdVersion();
+        }
+        seal = seal(ledger.head());
+    }
+
+    private void useThirdVersion() {
         var ticket = new Ticket(Hash.ZERO, genesis.createdMillis() + 3_600_000, List.of(2L, 3L));
         run(sign(2, List.of("account:2"), ticket, new Transfer(2, 3, 5)));
         run(
                 sign(
                         0,
                         List.of("account:0", "member:0"),
-                        new DefineAsset(new AssetId(0, "EUR"), new Goods.Currency("euro", 2), 0),
-                        new Operation.SetRestricted(CASH, true),
-                        new Operation.SetAccountConsent(CASH, BUYER_CASH, Consent.WITHDRAWN),
-                        new Operation.SetIssuerFreeze(CASH, SELLER_CASH, true)),
-                sign(0, List.of("account:0"), new Operation.SetMemberConsent(CASH, 1, Consent.GIVEN)));
+                        new DefineAsset(EUROS, new Goods.Currency("euro", 2), 0, IssuerPowers.CONSENT_AND_FREEZE),
+                        new DefineAsset(new AssetId(0, "CHF"), new Goods.Currency("franc", 2), 0, IssuerPowers.FREEZE),
+                        new OpenAccount(9, EUROS, keys(1, "seller")),
+                        new Operation.SetRestricted(EUROS, false),
+                        new Operation.SetAccountConsent(EUROS, 9, Consent.WITHDRAWN),
+                        new Operation.SetIssuerFreeze(EUROS, 9, true)),
+                sign(0, List.of("account:0"), new Operation.SetMemberConsent(EUROS, 1, Consent.GIVEN)));
         Seal earlier = seal(ledger.head());
         run(sign(3, List.of("account:3"), Fixture.returnOf(blocks, 4, 1, 2, earlier.executors(), genesis)));
-        seal = seal(ledger.head());
     }
 
     Receipt receipt(int height, int position) {

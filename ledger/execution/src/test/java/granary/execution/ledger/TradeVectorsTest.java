@@ -9,6 +9,8 @@ import granary.protocol.codec.LayoutReader;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.PublicKey;
+import granary.protocol.genesis.GenesisFile;
+import granary.protocol.genesis.SignedGenesis;
 import granary.protocol.register.Account;
 import granary.protocol.register.Asset;
 import granary.protocol.register.LeafRange;
@@ -25,6 +27,7 @@ import granary.protocol.state.Result;
 import granary.protocol.state.Seal;
 import granary.protocol.transaction.AssetId;
 import granary.protocol.transaction.Consent;
+import granary.protocol.transaction.IssuerPowers;
 import granary.protocol.transaction.Operation;
 import granary.protocol.transaction.Transaction;
 import granary.protocol.verify.Fault;
@@ -42,8 +45,12 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A failure here means that a layout or a rule changed, which breaks every existing ledger, or every other client. */
+@ParameterizedClass
+@CsvSource({"2, trade.csv, genesis.json", "3, trade-3.csv, genesis-3.json"})
 class TradeVectorsTest {
     private static final String VALID = "valid";
     private static final String MALFORMED = "malformed";
@@ -51,15 +58,23 @@ class TradeVectorsTest {
 
     private record Vector(String layout, String name, String verdict, Bytes bytes) {}
 
-    private final TradeStory story = new TradeStory();
+    private final TradeStory story;
+    private final String file;
+    private final String genesisFile;
     private final List<Vector> vectors = new ArrayList<>();
 
-    TradeVectorsTest() {
+    TradeVectorsTest(int version, String file, String genesisFile) {
+        story = new TradeStory(version);
+        this.file = file;
+        this.genesisFile = genesisFile;
         addHistory();
         addRecords();
         addForgeries();
         addMalformed();
-        addMalformedConsents();
+        if (version >= 3) {
+            addForgedWitness();
+            addConsents();
+        }
     }
 
     @Test
@@ -72,11 +87,14 @@ class TradeVectorsTest {
                         each.verdict,
                         HexFormat.of().formatHex(each.bytes.array())))
                 .collect(Collectors.joining("\n", "layout,name,verdict,hex\n", "\n"));
-        Path published = TradeStory.VECTORS.resolve("trade.csv");
+        Path published = TradeStory.VECTORS.resolve(file);
         if (Boolean.getBoolean("granary.rewriteVectors")) {
             Files.writeString(published, csv);
+            GenesisFile.write(SignedGenesis.byNobody(story.genesis), published.resolveSibling(genesisFile));
         }
         assertThat(published).hasContent(csv);
+        assertThat(GenesisFile.read(published.resolveSibling(genesisFile)).network())
+                .isEqualTo(story.genesis.network());
     }
 
     @Test
@@ -87,17 +105,19 @@ class TradeVectorsTest {
     }
 
     @Test
-    void storyHasTwoRefusalsAndEveryOperation() {
+    void storyHasFewRefusalsAndEveryOperationOfItsVersion() {
+        boolean isThird = story.genesis.version() == 3;
         assertThat(story.blocks.stream()
                         .flatMap(block -> Fixture.resultsOf(block).stream())
-                        .map(Result::outcome))
-                .containsOnly(Outcome.SETTLED, Outcome.WRONG_ASSET, Outcome.NOT_PERMITTED)
-                .containsOnlyOnce(Outcome.WRONG_ASSET, Outcome.NOT_PERMITTED);
+                        .map(Result::outcome)
+                        .filter(outcome -> outcome != Outcome.SETTLED))
+                .isEqualTo(
+                        isThird ? List.of(Outcome.WRONG_ASSET, Outcome.NOT_PERMITTED) : List.of(Outcome.WRONG_ASSET));
         assertThat(story.transactions.stream()
                         .flatMap(each -> each.body().operations().stream())
                         .map(Object::getClass)
                         .distinct())
-                .hasSize(kindsOf(Operation.class));
+                .hasSize(isThird ? kindsOf(Operation.class) : 10);
     }
 
     private static int kindsOf(Class<?> type) {
@@ -140,11 +160,6 @@ class TradeVectorsTest {
             add("record", name, record);
             add("record-proof", name, proofOf(record.key()));
         }
-        Asset euros = Asset.definedBy(new Operation.DefineAsset(new AssetId(0, "EUR"), Market.GOODS, 0));
-        add(
-                "record",
-                "asset-with-consents",
-                euros.withConsents(euros.consents().with(1, Consent.GIVEN).with(3, Consent.WITHDRAWN)));
         add("record-proof", "absent-account", proofOf(new RecordKey.OfAccount(99)));
         add("record-proof", "absent-asset", proofOf(new RecordKey.OfAsset(new AssetId(0, "OATS"))));
         add("record-proof", "absent-above-the-highest-key", proofOf(new RecordKey.OfCatalogue(7)));
@@ -180,7 +195,7 @@ class TradeVectorsTest {
         add("record-proof", name, verdict, out -> out.put(key).put(proven).put(story.seal));
     }
 
-    private void addMalformed() {
+    private void addForgedWitness() {
         var back = (Operation.Return)
                 story.transactions.getLast().body().operations().getFirst();
         vectors.add(new Vector(
@@ -188,6 +203,9 @@ class TradeVectorsTest {
                 "return-with-a-forged-witness",
                 "bad-signature",
                 story.withForgedWitness(back).bytes()));
+    }
+
+    private void addMalformed() {
         PublicKey key = story.trade.body().signers().getFirst();
         add("operation", "unknown", MALFORMED, out -> out.u8(11).i64(0));
         add("operation", "unknown-status", MALFORMED, out -> out.u8(6).i64(0).u8(3));
@@ -235,7 +253,13 @@ class TradeVectorsTest {
                 out -> out.u8(10).i64(0).put(story.lien.id()).u8(32));
     }
 
-    private void addMalformedConsents() {
+    private void addConsents() {
+        Asset euros =
+                Asset.definedBy(new Operation.DefineAsset(TradeStory.EUROS, Market.GOODS, 0, IssuerPowers.CONSENT));
+        add(
+                "record",
+                "asset-with-consents",
+                euros.withConsents(euros.consents().with(1, Consent.GIVEN).with(3, Consent.WITHDRAWN)));
         AssetId cash = TradeStory.CASH;
         add(
                 "operation",
@@ -247,13 +271,15 @@ class TradeVectorsTest {
                 "account-consent-unset",
                 MALFORMED,
                 out -> out.u8(14).put(cash).i64(5).u8(0));
-        addMalformedAsset("empty-consents", out -> out.u8(0).u8(0));
-        addMalformedAsset("consent-unset", out -> out.u8(1).u8(1).u16(1).u8(0));
+        addMalformedAsset("no-powers", out -> out.u8(0));
+        addMalformedAsset("unknown-power", out -> out.u8(4));
+        addMalformedAsset("consent-unset", out -> out.u8(1).u8(1).u8(1).u16(1).u8(0));
         addMalformedAsset(
-                "consent-twice", out -> out.u8(1).u8(2).u16(1).u8(1).u16(1).u8(2));
+                "consent-twice",
+                out -> out.u8(1).u8(1).u8(2).u16(1).u8(1).u16(1).u8(2));
     }
 
-    private void addMalformedAsset(String name, Encodable consents) {
+    private void addMalformedAsset(String name, Encodable powers) {
         add(
                 "record",
                 name,
@@ -261,7 +287,7 @@ class TradeVectorsTest {
                 out -> out.u8(2)
                         .put(TradeStory.CASH)
                         .u8(128)
-                        .put(consents)
+                        .put(powers)
                         .put(Market.GOODS)
                         .i64(0)
                         .i64(0)

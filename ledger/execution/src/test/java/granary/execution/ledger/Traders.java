@@ -5,6 +5,7 @@ import granary.protocol.transaction.AccountStatus;
 import granary.protocol.transaction.AssetId;
 import granary.protocol.transaction.Consent;
 import granary.protocol.transaction.HoldId;
+import granary.protocol.transaction.IssuerPowers;
 import granary.protocol.transaction.Operation;
 import granary.protocol.transaction.Operation.DefineAsset;
 import granary.protocol.transaction.Operation.Issue;
@@ -64,7 +65,12 @@ final class Traders {
 
     private Operation operation(long nowMillis) {
         return switch (random.nextInt(18)) {
-            case 0 -> new DefineAsset(pick(ASSETS), Market.GOODS, account(), random.nextBoolean());
+            case 0 ->
+                new DefineAsset(
+                        pick(ASSETS),
+                        Market.GOODS,
+                        account(),
+                        new IssuerPowers(random.nextInt(4) > 0, random.nextInt(4) > 0));
             case 1, 2 -> new Issue(pick(ASSETS), account(), amount());
             case 3 -> new Redeem(pick(ASSETS), account(), amount());
             case 4 -> Market.open(account(), pick(ASSETS));

@@ -63,7 +63,7 @@ public record BatchHeader(
     }
 
     /**
-     * Only under a header with an epoch is a body well formed that release 0.2 could not parse. So a batch that release 0.2 found void is still void, and
+     * Claims are well formed only under a header with an epoch. So a batch that release 0.2 found void is still void, and
      * a verdict depends on the bytes alone.
      */
     public boolean hasEpoch() {

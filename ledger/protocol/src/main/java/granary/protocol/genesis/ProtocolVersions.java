@@ -34,6 +34,21 @@ public final class ProtocolVersions {
                         .formatted(epoch.number(), epoch.version(), NEWEST));
     }
 
+    /** Says so if a feature, which the words name, needs a later version than that epoch runs. */
+    public static Optional<String> lackIn(Epoch epoch, int version, String feature) {
+        return version <= epoch.version()
+                ? Optional.empty()
+                : Optional.of(("%s needs version %d of the protocol, and this ledger still runs version %d."
+                                + " Its members activate the next version by a charter")
+                        .formatted(feature, version, epoch.version()));
+    }
+
+    public static void requireActive(Epoch epoch, int version, String feature) {
+        lackIn(epoch, version, feature).ifPresent(words -> {
+            throw new InactiveVersionException(words);
+        });
+    }
+
     public static void require(Epoch epoch) {
         obstacleIn(epoch).ifPresent(words -> {
             throw new ReleaseTooOldException(words);

@@ -2,9 +2,11 @@ package granary.protocol.register;
 
 import granary.protocol.codec.LayoutReader;
 import granary.protocol.codec.LayoutWriter;
+import granary.protocol.codec.MalformedException;
 import granary.protocol.transaction.AssetId;
 import granary.protocol.transaction.Consent;
 import granary.protocol.transaction.Goods;
+import granary.protocol.transaction.IssuerPowers;
 import granary.protocol.transaction.Operation;
 import java.math.BigInteger;
 
@@ -15,13 +17,20 @@ import java.math.BigInteger;
  * @param issued the amount issued less what was redeemed: the sum of all its balances and holds, which may be more than
  *     one account can hold
  */
-public record Asset(AssetId id, Goods goods, long issuer, BigInteger issued, AssetConsents consents)
+public record Asset(
+        AssetId id, Goods goods, long issuer, BigInteger issued, IssuerPowers powers, AssetConsents consents)
         implements RegisterRecord {
     private static final int ISSUED_BYTES = 16;
 
-    /** Creates an asset that is open to every member. */
+    public Asset {
+        MalformedException.require(
+                powers.consent() || consents.equals(AssetConsents.OPEN),
+                "only the power of consent gives an asset consents");
+    }
+
+    /** Creates an asset over whose holders the issuer has no power. */
     public Asset(AssetId id, Goods goods, long issuer, BigInteger issued) {
-        this(id, goods, issuer, issued, AssetConsents.OPEN);
+        this(id, goods, issuer, issued, IssuerPowers.NONE, AssetConsents.OPEN);
     }
 
     public static Asset definedBy(Operation.DefineAsset definition) {
@@ -30,12 +39,14 @@ public record Asset(AssetId id, Goods goods, long issuer, BigInteger issued, Ass
                 definition.goods(),
                 definition.issuer(),
                 BigInteger.ZERO,
-                AssetConsents.OPEN.withRestricted(definition.restricted()));
+                definition.powers(),
+                AssetConsents.OPEN.withRestricted(definition.powers().consent()));
     }
 
     static Asset read(AssetId id, LayoutReader in) {
-        AssetConsents consents = AssetConsents.read(in);
-        return new Asset(id, Goods.read(in), in.i64(), new BigInteger(in.raw(ISSUED_BYTES)), consents);
+        IssuerPowers powers = IssuerPowers.read(in);
+        AssetConsents consents = powers.consent() ? AssetConsents.read(in) : AssetConsents.OPEN;
+        return new Asset(id, Goods.read(in), in.i64(), new BigInteger(in.raw(ISSUED_BYTES)), powers, consents);
     }
 
     /** Whether the issuer's signature is what decides if this member may open an account. */
@@ -49,11 +60,11 @@ public record Asset(AssetId id, Goods goods, long issuer, BigInteger issued, Ass
     }
 
     public Asset withIssued(BigInteger other) {
-        return new Asset(id, goods, issuer, other, consents);
+        return new Asset(id, goods, issuer, other, powers, consents);
     }
 
     public Asset withConsents(AssetConsents other) {
-        return new Asset(id, goods, issuer, issued, other);
+        return new Asset(id, goods, issuer, issued, powers, other);
     }
 
     @Override
@@ -63,9 +74,11 @@ public record Asset(AssetId id, Goods goods, long issuer, BigInteger issued, Ass
 
     @Override
     public void write(LayoutWriter out) {
-        out.put(key())
-                .put(consents)
-                .put(goods)
+        out.put(key()).put(powers);
+        if (powers.consent()) {
+            out.put(consents);
+        }
+        out.put(goods)
                 .i64(issuer)
                 .i64(issued.shiftRight(Long.SIZE).longValueExact())
                 .i64(issued.longValue());

@@ -12,16 +12,13 @@ import java.util.TreeMap;
 
 /**
  * Which members may hold an asset. It is part of the asset's record, so it takes no room from any other member. An
- * asset that is open to all has no bytes for it.
+ * asset has bytes for it only if its issuer has the power of consent.
  *
  * @param restricted whether other members need the issuer's consent to open accounts
  * @param members those to which the issuer has given its consent as a whole, or from which it has withdrawn it
  */
 public record AssetConsents(boolean restricted, SortedMap<Integer, Consent> members) implements Encodable {
     public static final AssetConsents OPEN = new AssetConsents(false, new TreeMap<>());
-
-    /** The goods come next in the record, and none begin with this byte. */
-    private static final int TAG = 128;
 
     public AssetConsents {
         var listed = new TreeMap<>(members);
@@ -30,10 +27,6 @@ public record AssetConsents(boolean restricted, SortedMap<Integer, Consent> memb
     }
 
     static AssetConsents read(LayoutReader in) {
-        if (in.peek() != TAG) {
-            return OPEN;
-        }
-        in.skip(1);
         boolean restricted = in.flag();
         var members = new TreeMap<Integer, Consent>();
         for (int left = in.u8(); left > 0; left--) {
@@ -44,7 +37,6 @@ public record AssetConsents(boolean restricted, SortedMap<Integer, Consent> memb
                     "an asset's consents are unset, or out of order");
             members.put(member, consent);
         }
-        MalformedException.require(restricted || !members.isEmpty(), "an open asset has no bytes for its consents");
         return new AssetConsents(restricted, members);
     }
 
@@ -69,9 +61,7 @@ public record AssetConsents(boolean restricted, SortedMap<Integer, Consent> memb
 
     @Override
     public void write(LayoutWriter out) {
-        if (restricted || !members.isEmpty()) {
-            out.u8(TAG).flag(restricted).u8(members.size());
-            members.forEach((member, consent) -> out.u16(member).put(consent));
-        }
+        out.flag(restricted).u8(members.size());
+        members.forEach((member, consent) -> out.u16(member).put(consent));
     }
 }

@@ -113,6 +113,8 @@ public record OpeningAccounts(Bytes packed) {
                     !unseenIssuers.contains(asset.issuer())
                             && genesis.memberOf(asset.issuer()) == asset.asset().member(),
                     "the issuer of " + asset.asset() + " is not a founding account of that member");
+            MalformedException.require(
+                    asset.version() <= genesis.version(), "an issuer has no powers in that version of the protocol");
             action.accept(Asset.definedBy(asset).withIssued(issued.getOrDefault(asset.asset(), BigInteger.ZERO)));
         }
         for (MemberBook book : books) {

@@ -12,11 +12,6 @@ public sealed interface Goods extends Encodable {
 
     int scale();
 
-    /** A currency needs its issuer's consent unless its definition says otherwise, and grain does not. */
-    default boolean isRestrictedByDefault() {
-        return this instanceof Currency;
-    }
-
     static Goods read(LayoutReader in) {
         return switch (in.u8()) {
             case 1 -> new Currency(DisplayNames.read(in), in.u8());

@@ -4,6 +4,7 @@ import granary.protocol.codec.Encodable;
 import granary.protocol.codec.LayoutReader;
 import granary.protocol.codec.LayoutWriter;
 import granary.protocol.codec.MalformedException;
+import granary.protocol.genesis.ProtocolVersions;
 
 /** One step of a transaction. Any numbers are well formed here: a bad amount or account is refused, with a receipt. */
 public sealed interface Operation extends Encodable {
@@ -29,9 +30,9 @@ public sealed interface Operation extends Encodable {
         };
     }
 
-    /** Whether release 0.2 could parse it: see {@link TransactionBody#isOfRelease02}. */
-    default boolean isOfRelease02() {
-        return Byte.toUnsignedInt(encode()[0]) <= ReleaseHold.TAG;
+    /** The first version of the protocol that has this operation. */
+    default int version() {
+        return ProtocolVersions.FIRST;
     }
 
     /** Moves minor units between two accounts of one asset. The payer signs. */
@@ -48,30 +49,30 @@ public sealed interface Operation extends Encodable {
      * Defines an asset. The member in the id signs, and so does the issuer: an account of that member, whose keys will
      * govern the asset.
      *
-     * @param restricted whether other members need the issuer's consent to open accounts in it
+     * @param powers what the issuer may ever do to the asset's holders. With the power of consent, the asset begins restricted
      */
-    record DefineAsset(AssetId asset, Goods goods, long issuer, boolean restricted) implements Operation {
+    record DefineAsset(AssetId asset, Goods goods, long issuer, IssuerPowers powers) implements Operation {
         private static final int TAG = 2;
 
-        /** Defines a currency as restricted, and grain as open to every member. */
+        /** Defines an asset over whose holders the issuer has no power. */
         public DefineAsset(AssetId asset, Goods goods, long issuer) {
-            this(asset, goods, issuer, goods.isRestrictedByDefault());
+            this(asset, goods, issuer, IssuerPowers.NONE);
         }
 
         private static DefineAsset readFields(LayoutReader in) {
             AssetId asset = AssetId.read(in);
-            MarkedGoods marked = MarkedGoods.read(in);
-            return new DefineAsset(asset, marked.goods(), in.i64(), marked.restricted());
+            IssuerPowers powers = IssuerPowers.read(in);
+            return new DefineAsset(asset, Goods.read(in), in.i64(), powers);
         }
 
         @Override
-        public boolean isOfRelease02() {
-            return !restricted;
+        public int version() {
+            return powers.isEmpty() ? ProtocolVersions.FIRST : ProtocolVersions.THIRD;
         }
 
         @Override
         public void write(LayoutWriter out) {
-            out.u8(TAG).put(asset).put(new MarkedGoods(restricted, goods)).i64(issuer);
+            out.u8(TAG).put(asset).put(powers).put(goods).i64(issuer);
         }
     }
 
@@ -86,6 +87,11 @@ public sealed interface Operation extends Encodable {
         public static final int MAX_REFERENCE_BYTES = 80;
 
         private static final int TAG = 17;
+
+        @Override
+        public int version() {
+            return ProtocolVersions.THIRD;
+        }
 
         @Override
         public void write(LayoutWriter out) {
@@ -184,9 +190,14 @@ public sealed interface Operation extends Encodable {
         }
     }
 
-    /** An operation by which an issuer decides who holds its asset. The issuer signs, and no money moves. */
+    /** An operation by which an issuer uses one of its {@link IssuerPowers}. The issuer signs, and no money moves. */
     sealed interface IssuerControl extends Operation {
         AssetId asset();
+
+        @Override
+        default int version() {
+            return ProtocolVersions.THIRD;
+        }
     }
 
     /** Says whether other members need the issuer's consent to open accounts. It changes nothing for those that are open. */

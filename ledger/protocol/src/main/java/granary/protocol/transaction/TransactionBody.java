@@ -9,6 +9,7 @@ import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.HashDomain;
 import granary.protocol.crypto.PublicKey;
 import granary.protocol.genesis.Epoch;
+import granary.protocol.genesis.ProtocolVersions;
 import granary.protocol.keys.Claim;
 import java.util.ArrayList;
 import java.util.List;
@@ -146,11 +147,16 @@ public record TransactionBody(
     }
 
     /**
-     * Whether release 0.2 could parse this body. No other is well formed under a batch header of that release, so a
-     * batch that it found void stays void.
+     * The first version of the protocol that has all that this body uses. In an epoch of an earlier one the body is malformed, as it was to the
+     * releases that could not parse it, so no rule ever meets it there.
      */
-    public boolean isOfRelease02() {
-        return claim == null && ticket == null && operations.stream().allMatch(Operation::isOfRelease02);
+    public int version() {
+        boolean isThird = ticket != null || (claim != null && !claim.charges().isEmpty());
+        int version = isThird ? ProtocolVersions.THIRD : ProtocolVersions.FIRST;
+        for (int step = 0; step < operations.size(); step++) {
+            version = Math.max(version, operations.get(step).version());
+        }
+        return version;
     }
 
     public TransactionBody withClaim(Claim other) {

@@ -11,7 +11,9 @@ import granary.protocol.crypto.SignatureClaim;
 import granary.protocol.crypto.SignatureScheme;
 import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.Principal;
+import granary.protocol.genesis.ProtocolVersions;
 import granary.protocol.transaction.Transaction;
+import granary.protocol.transaction.TransactionBody;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -23,7 +25,7 @@ import java.util.stream.Collector;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Checks transactions, pieces and whole batches. Every verdict depends on the bytes and on genesis alone. */
+/** Checks transactions, pieces and whole batches. A verdict on a batch depends on its bytes, on genesis and on the version of the epoch that its header names. */
 public final class BatchVerifier {
 
     private final Epoch epoch;
@@ -47,12 +49,12 @@ public final class BatchVerifier {
     }
 
     /**
-     * Returns a verdict on the form and the signatures of each transaction, in order. The caller checks each id's time
+     * Returns a verdict on the form and the signatures of each transaction, in order, under this epoch's version. The caller checks each id's time
      * window.
      */
     public List<Verdict<Transaction>> transactions(List<Bytes> submitted) {
         List<Verdict<Transaction>> parsed =
-                submitted.stream().map(BatchVerifier::parseOne).toList();
+                submitted.stream().map(this::parseOne).toList();
         var wellFormed = new ArrayList<Transaction>();
         for (Verdict<Transaction> verdict : parsed) {
             if (verdict instanceof Verified<Transaction> transaction) {
@@ -133,14 +135,16 @@ public final class BatchVerifier {
         return new Rejected<>(Fault.BAD_SIGNATURE);
     }
 
-    private static @Nullable Fault faultInForm(
+    private @Nullable Fault faultInForm(
             BatchHeader header, Bytes batch, ClaimCollector claims, Consumer<Transaction> keep) {
         int work = 0;
         try {
             for (var in = new LayoutReader(batch.array()); in.remaining() > 0; ) {
-                for (Transaction transaction : BatchBytes.parseNext(batch.array(), in)) {
+                List<Transaction> next = BatchBytes.parseNext(batch.array(), in);
+                next.forEach(transaction -> requireKnown(transaction.body(), header));
+                for (Transaction transaction : next) {
                     MalformedException.require(
-                            header.hasEpoch() || transaction.body().isOfRelease02(), "unknown operation");
+                            header.hasEpoch() || transaction.body().claim() == null, "unknown operation");
                     work += BatchBytes.workOf(transaction);
                     keep.accept(transaction);
                     Fault fault = claims.add(transaction);
@@ -156,12 +160,23 @@ public final class BatchVerifier {
         return work == header.work() ? null : Fault.FALSE_WORK;
     }
 
-    private static Verdict<Transaction> parseOne(Bytes bytes) {
+    /** This is the one gate by which a later version's transactions are kept from the rules. A batch that was void stays void for ever. */
+    private void requireKnown(TransactionBody body, BatchHeader header) {
+        int version = body.version();
+        MalformedException.require(
+                version == ProtocolVersions.FIRST
+                        || version <= epoch.at(header.epochNumber()).version(),
+                "unknown operation");
+    }
+
+    private Verdict<Transaction> parseOne(Bytes bytes) {
         if (bytes.length() > Transaction.MAX_BYTES) {
             return new Rejected<>(Fault.OVERSIZED);
         }
         try {
-            return new Verified<>(Transaction.parse(bytes));
+            Transaction transaction = Transaction.parse(bytes);
+            return Verified.unless(
+                    transaction.body().version() <= epoch.version() ? null : Fault.INACTIVE_VERSION, transaction);
         } catch (MalformedException e) {
             return new Rejected<>(Fault.MALFORMED);
         }

@@ -14,6 +14,8 @@ public enum Fault {
 
     OVERSIZED("the transaction is larger than 8192 bytes"),
     WRONG_NETWORK("the transaction is for another network"),
+    INACTIVE_VERSION(
+            "the transaction needs a version of the protocol that the ledger's members have not activated yet"),
     TOO_EARLY("the id's time has not come yet"),
     TOO_LATE("the id's window has closed"),
 

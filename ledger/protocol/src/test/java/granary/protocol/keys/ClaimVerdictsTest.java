@@ -22,14 +22,16 @@ import granary.protocol.codec.Bytes;
 import granary.protocol.codec.LayoutReader;
 import granary.protocol.codec.LayoutWriter;
 import granary.protocol.codec.MalformedException;
-import granary.protocol.crypto.Ed25519;
 import granary.protocol.crypto.Hash;
-import granary.protocol.crypto.Signer;
 import granary.protocol.transaction.AssetId;
 import granary.protocol.transaction.Authorisation;
 import granary.protocol.transaction.Consent;
 import granary.protocol.transaction.Goods;
+import granary.protocol.transaction.IssuerPowers;
 import granary.protocol.transaction.Operation;
+import granary.protocol.transaction.PaymentEvidence;
+import granary.protocol.transaction.PaymentId;
+import granary.protocol.transaction.Ticket;
 import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionBody;
 import granary.protocol.verify.Fault;
@@ -102,29 +104,48 @@ class ClaimVerdictsTest {
         assertThat(batchVerdict(0, 4, Samples.ALONE, CLAIMED, NOTE)).isEqualTo("ok");
     }
 
+    /** The samples' ledger runs version 2. Release 0.4 could not parse these bytes. */
     @Test
-    void underAHeaderWithoutAnEpochSoIsAllThatAnIssuerDecides() {
+    void allThatVersionThreeAddsIsMalformedInABatchOfVersionTwo() {
         var dollars = new AssetId(0, "USD");
         var goods = new Goods.Currency("dollar", 2);
-        assertThat(batchVerdict(BatchHeader.NO_EPOCH, 1, doing(new Operation.DefineAsset(dollars, goods, 0, false))))
+        TransactionBody plain = doing(new Operation.DefineAsset(dollars, goods, 0));
+        var evidence = new PaymentEvidence(Bytes.EMPTY, Bytes.EMPTY, List.of());
+        assertThat(batchVerdict(0, 1, Transaction.signAlone(GENESIS, plain, Samples.payer(0))))
                 .isEqualTo("ok");
-        for (Operation operation : List.of(
-                new Operation.DefineAsset(dollars, goods, 0),
-                new Operation.SetRestricted(dollars, false),
-                new Operation.SetMemberConsent(dollars, 1, Consent.GIVEN),
-                new Operation.SetAccountConsent(dollars, 1, Consent.GIVEN),
-                new Operation.SetIssuerFreeze(dollars, 1, true))) {
-            assertThat(batchVerdict(BatchHeader.NO_EPOCH, 1, doing(operation))).isEqualTo("malformed");
-            assertThat(batchVerdict(0, 1, doing(operation))).isEqualTo("ok");
+
+        for (TransactionBody body : List.of(
+                doing(new Operation.DefineAsset(dollars, goods, 0, IssuerPowers.FREEZE)),
+                doing(new Operation.SetRestricted(dollars, false)),
+                doing(new Operation.SetMemberConsent(dollars, 1, Consent.GIVEN)),
+                doing(new Operation.SetAccountConsent(dollars, 1, Consent.GIVEN)),
+                doing(new Operation.SetIssuerFreeze(dollars, 1, true)),
+                doing(new Operation.Return(0, 1, 1, new PaymentId(1, plain.id(), 0), 0, evidence)),
+                plain.withTicket(new Ticket(plain.hash(), 1, List.of(0L))),
+                plain.withClaim(CLAIM.withCharges(List.of(new Charge(1, 2, 3)))))) {
+            Authorisation any = Samples.ALONE.authorisations().getFirst();
+            var transaction = Transaction.of(body, Collections.nCopies(body.claim() == null ? 1 : 2, any));
+
+            assertThat(batchVerdict(0, BatchBytes.workOf(transaction), transaction))
+                    .isEqualTo("malformed");
+            assertThat(batchVerdict(BatchHeader.NO_EPOCH, BatchBytes.workOf(transaction), transaction))
+                    .isEqualTo("malformed");
+            assertThat(describe(VERIFIER.batches()
+                            .transactions(List.of(transaction.bytes()))
+                            .getFirst()))
+                    .isEqualTo("inactive-version");
         }
     }
 
-    private static Transaction doing(Operation operation) {
-        Signer signer = Ed25519.SCHEME.signer(new byte[32]);
+    private static TransactionBody doing(Operation operation) {
         TransactionBody like = Samples.ALONE.body();
-        var body = new TransactionBody(
-                like.networkTag(), like.id(), 0, List.of(signer.publicKey()), List.of(operation), Bytes.EMPTY);
-        return Transaction.signAlone(Samples.GENESIS, body, signer);
+        return new TransactionBody(
+                like.networkTag(),
+                like.id(),
+                0,
+                List.of(Samples.payer(0).publicKey()),
+                List.of(operation),
+                Bytes.EMPTY);
     }
 
     @Test

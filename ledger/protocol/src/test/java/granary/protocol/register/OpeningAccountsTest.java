@@ -17,6 +17,7 @@ import granary.protocol.register.OpeningAccounts.Opening;
 import granary.protocol.transaction.AccountStatus;
 import granary.protocol.transaction.AssetId;
 import granary.protocol.transaction.Goods;
+import granary.protocol.transaction.IssuerPowers;
 import granary.protocol.transaction.Keyring;
 import granary.protocol.transaction.Operation.DefineAsset;
 import java.math.BigInteger;
@@ -31,14 +32,14 @@ import org.junit.jupiter.api.Test;
 class OpeningAccountsTest {
     private static final AssetId DOLLARS = new AssetId(0, "USD");
     private static final Goods CENTS = new Goods.Currency("US dollar", 2);
-    private static final List<DefineAsset> ASSETS = List.of(new DefineAsset(DOLLARS, CENTS, 0, false));
+    private static final List<DefineAsset> ASSETS = List.of(new DefineAsset(DOLLARS, CENTS, 0));
     private static final Keyring KEYS = Keyring.of(Samples.payer(0).publicKey());
 
     @Test
     void theyBecomeRecordsInRisingOrderOfKey() {
         var oats = new AssetId(1, "OATS");
         OpeningAccounts accounts = OpeningAccounts.of(
-                List.of(new DefineAsset(oats, CENTS, 7, false), ASSETS.getFirst()),
+                List.of(new DefineAsset(oats, CENTS, 7), ASSETS.getFirst()),
                 Stream.of(dollars(0, Long.MAX_VALUE), dollars(7, Long.MAX_VALUE), dollars(1_000_000, 2)));
 
         assertThat(records(accounts, accounts.pin()))
@@ -63,7 +64,8 @@ class OpeningAccountsTest {
         assertRefused("not founded", List.of(), 0);
         assertRefused("repeat", List.of(ASSETS.getFirst(), ASSETS.getFirst()), 0);
         assertRefused("not a founding account of that member", ASSETS, 2);
-        assertRefused("not a founding account of that member", List.of(new DefineAsset(DOLLARS, CENTS, 1, false)), 1);
+        assertRefused("not a founding account of that member", List.of(new DefineAsset(DOLLARS, CENTS, 1)), 1);
+        assertRefused("no powers in that version", List.of(new DefineAsset(DOLLARS, CENTS, 0, IssuerPowers.FREEZE)), 0);
         assertRefused("more founding accounts than its capacity", ASSETS, 0, 2, 4);
         assertThatThrownBy(() -> dollars(0, -1)).hasMessageContaining("negative");
     }

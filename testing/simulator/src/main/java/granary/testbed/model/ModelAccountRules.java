@@ -38,7 +38,8 @@ record ModelAccountRules(ModelParameters charter, ModelTransaction attempt, Mode
                 define.goods(),
                 issuer.number(),
                 BigInteger.ZERO,
-                new AssetConsents(define.restricted(), new TreeMap<>())));
+                define.powers(),
+                new AssetConsents(define.powers().consent(), new TreeMap<>())));
         attempt.put(changed(issuer, issuer.status(), true, issuer.keys()));
     }
 

@@ -19,6 +19,12 @@ record ModelIssuerRules(ModelTransaction attempt, ModelSigners signed) {
         Asset asset = asset(control.asset());
         ModelRefusal.unless(signed.ofAccount(asset.issuer()), Outcome.NOT_ISSUER);
         ModelRefusal.unlessOpen(attempt.account(asset.issuer()));
+        boolean declared = switch (control) {
+            case Operation.SetRestricted _, Operation.SetMemberConsent _, Operation.SetAccountConsent _ ->
+                asset.powers().consent();
+            case Operation.SetIssuerFreeze _ -> asset.powers().freeze();
+        };
+        ModelRefusal.unless(declared, Outcome.NOT_PERMITTED);
         var named = new TreeMap<>(asset.consents().members());
         switch (control) {
             case Operation.SetRestricted set ->

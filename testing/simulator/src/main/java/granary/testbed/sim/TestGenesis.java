@@ -98,7 +98,7 @@ public final class TestGenesis {
         memberCount = capacity.reservations().size();
         this.scheme = scheme;
         accounts = OpeningAccounts.of(
-                List.of(new Operation.DefineAsset(ASSET, new Goods.Currency("UNIT", 0), 0, false)),
+                List.of(new Operation.DefineAsset(ASSET, new Goods.Currency("UNIT", 0), 0)),
                 IntStream.range(0, balances.size())
                         .mapToObj(account -> new OpeningAccounts.Opening(
                                 account,
@@ -116,7 +116,7 @@ public final class TestGenesis {
         verifier = new Verifier(genesis, scheme, code.apply(genesis));
     }
 
-    private TestGenesis(TestGenesis other, Capacity capacity, Volumes volumes) {
+    private TestGenesis(TestGenesis other, Capacity capacity, Volumes volumes, int version) {
         scheme = other.scheme;
         memberCount = other.memberCount;
         accounts = other.accounts;
@@ -131,18 +131,25 @@ public final class TestGenesis {
                         model.members(),
                         committees,
                         accounts.pin())
-                .with(volumes);
+                .with(volumes)
+                .atVersion(version);
         verifier = new Verifier(genesis, scheme, other.verifier.batches().code());
     }
 
     /** The same keys and accounts, in a network with another capacity. */
     public TestGenesis with(Capacity capacity) {
-        return new TestGenesis(this, capacity, genesis().volumes());
+        return new TestGenesis(this, capacity, genesis().volumes(), genesis().version());
     }
 
     /** The same keys and accounts, in a network with shorter volumes. */
     public TestGenesis withVolumeBlocks(int blocks) {
-        return new TestGenesis(this, genesis().capacity(), new Volumes(blocks));
+        return new TestGenesis(
+                this, genesis().capacity(), new Volumes(blocks), genesis().version());
+    }
+
+    /** The same keys and accounts, in a network that starts with that version of the protocol. */
+    public TestGenesis atVersion(int version) {
+        return new TestGenesis(this, genesis().capacity(), genesis().volumes(), version);
     }
 
     public static int memberOf(long account) {

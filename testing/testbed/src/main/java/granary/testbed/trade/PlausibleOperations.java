@@ -7,6 +7,7 @@ import granary.protocol.transaction.AccountStatus;
 import granary.protocol.transaction.AssetId;
 import granary.protocol.transaction.Consent;
 import granary.protocol.transaction.Goods;
+import granary.protocol.transaction.IssuerPowers;
 import granary.protocol.transaction.Operation;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -45,11 +46,15 @@ final class PlausibleOperations {
         Goods goods = random.nextBoolean()
                 ? new Goods.Currency("Dollar", 2)
                 : new Goods.Grain("Wheat", "No. 2", 2026, "bushel", 3);
-        steps.add(new Operation.DefineAsset(asset, goods, issuer));
+        var powers = new IssuerPowers(random.nextInt(4) > 0, random.nextInt(4) > 0);
+        steps.add(new Operation.DefineAsset(asset, goods, issuer, powers));
+        if (powers.consent() && goods instanceof Goods.Grain) {
+            steps.add(new Operation.SetRestricted(asset, false));
+        }
         for (int holders = 0; holders < 3; holders++) {
             long holder = open(asset, steps);
             steps.add(new Operation.Issue(asset, holder, random.nextLong(1, 1_000_000)));
-            if (random.nextInt(3) == 0) {
+            if (random.nextInt(2) == 0 && powers.equals(IssuerPowers.CONSENT_AND_FREEZE)) {
                 steps.addAll(stopAndLift(asset, holder));
             }
         }

@@ -25,8 +25,7 @@ record RandomOperations(Market market, TraderKeys keys, PlausibleOperations deal
                 new Operation.DefineAsset(
                         random.nextBoolean() ? deals.newAssetId(account) : asset(),
                         new Goods.Currency("Scrip", 0),
-                        account,
-                        false);
+                        account);
             case 2 -> new Operation.Issue(assetOf(account), account, amount());
             case 3 -> new Operation.Redeem(assetOf(account), account, amount());
             case 4 ->

@@ -67,7 +67,7 @@ public final class Traders {
     /** More assets than one member may have, as fast as they can be defined. */
     public List<Transaction> hoard(long issuer, long nowMillis) {
         return Stream.generate(() -> Stream.<Operation>generate(() -> new Operation.DefineAsset(
-                                deals.newAssetId(issuer), new Goods.Currency("Scrip", 0), issuer, false))
+                                deals.newAssetId(issuer), new Goods.Currency("Scrip", 0), issuer))
                         .limit(TransactionBody.MAX_OPERATIONS)
                         .toList())
                 .limit(Catalogue.MAX_ASSETS / TransactionBody.MAX_OPERATIONS + 2)

@@ -49,7 +49,7 @@ final class Trades {
     /** Tests run in their module's folder, and the script in the project's. */
     private static final Path VECTORS = Path.of(Files.isDirectory(Path.of("docs")) ? "." : "../..", "docs", "vectors");
 
-    private static final Genesis GENESIS = GenesisFile.read(VECTORS.resolve("genesis.json"));
+    private static final Genesis GENESIS = GenesisFile.read(VECTORS.resolve("genesis-3.json"));
     private static final OpeningAccounts OPENING = new OpeningAccounts(
             Bytes.wrap(vectors("layouts.csv", "opening-accounts,").getFirst()));
     private static final Authorisation UNSIGNED =
@@ -69,7 +69,7 @@ final class Trades {
 
     /** One of every layout of the register, its proofs, feeds and statements. */
     static Stream<byte[]> layouts() {
-        return Stream.of("trade.csv", "statements.csv").flatMap(file -> vectors(file, "").stream());
+        return Stream.of("trade-3.csv", "statements.csv").flatMap(file -> vectors(file, "").stream());
     }
 
     private static void parse(String text) {
@@ -83,7 +83,7 @@ final class Trades {
 
     private static List<byte[]> story() {
         var bodies = new LayoutWriter();
-        vectors("trade.csv", "transaction,")
+        vectors("trade-3.csv", "transaction,")
                 .forEach(
                         bytes -> bodies.put(Transaction.parse(Bytes.wrap(bytes)).body()));
         return List.of(bodies.toArray());

@@ -3,6 +3,7 @@ package granary.cli.ending;
 import granary.client.trade.TradeException;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.crypto.SignerUnavailableException;
+import granary.protocol.genesis.InactiveVersionException;
 import granary.protocol.genesis.ReleaseTooOldException;
 import granary.protocol.port.DiskDamagedException;
 import granary.runtime.SetupException;
@@ -37,6 +38,7 @@ record CommandFailure(String error, Kind kind, ObjectNode details) {
                 switch (problem) {
                     case SetupException _, MalformedException _ -> new CommandFailure(error, Kind.MISTAKE);
                     case ReleaseTooOldException _ -> because("release-too-old", error, Kind.MISTAKE);
+                    case InactiveVersionException _ -> because("inactive-version", error, Kind.MISTAKE);
                     case SignerUnavailableException _ -> because("signer-unavailable", error, Kind.UNANSWERED);
                     case TradeException objection ->
                         because(

@@ -3,6 +3,7 @@ package granary.cli.ending;
 import granary.cli.ending.CommandFailure.Kind;
 import granary.cli.terminal.CommonOptions;
 import granary.cli.terminal.ExitCode;
+import granary.protocol.genesis.InactiveVersionException;
 import granary.protocol.genesis.OtherProtocolException;
 import granary.protocol.genesis.ReleaseTooOldException;
 import granary.runtime.NodeProcess;
@@ -33,6 +34,9 @@ public final class ExitRule {
     public static int threw(Exception problem, CommandLine command) {
         if (problem.getCause() instanceof ReleaseTooOldException tooOld) {
             return threw(tooOld, command);
+        }
+        if (problem.getCause() instanceof InactiveVersionException inactive) {
+            return threw(inactive, command);
         }
         CommandFailure failure = CommandFailure.foreseen(problem).orElseGet(() -> {
             problem.printStackTrace(command.getErr());

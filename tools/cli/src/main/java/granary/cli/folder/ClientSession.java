@@ -9,7 +9,6 @@ import granary.client.keys.PaymentKeys;
 import granary.client.trade.ProofBundle;
 import granary.client.trade.TradeException;
 import granary.member.ceremony.MemberFolder;
-import granary.protocol.codec.MalformedException;
 import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
@@ -19,6 +18,8 @@ import granary.protocol.membership.Directory;
 import granary.protocol.register.LeafRange;
 import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionKey;
+import granary.protocol.verify.Fault;
+import granary.protocol.verify.Rejected;
 import granary.protocol.verify.Verifier;
 import granary.runtime.ClientRuntime;
 import granary.runtime.DirectorySource;
@@ -98,13 +99,11 @@ public final class ClientSession implements AutoCloseable {
     /** Checks the transaction's bytes and the member's key, which is all that could stop it from being sent. */
     public void prepareToSend(Transaction transaction) {
         MemberFolder.requireMember(member);
-        try {
-            verifier.batches()
-                    .transactions(List.of(transaction.bytes()))
-                    .getFirst()
-                    .orThrow();
-        } catch (MalformedException e) {
-            throw new SetupException(e.getMessage() + ", so it cannot be sent", e);
+        // This folder may not have heard of an activation yet, so the client judges the version.
+        if (verifier.batches().transactions(List.of(transaction.bytes())).getFirst()
+                        instanceof Rejected<Transaction>(Fault fault)
+                && fault != Fault.INACTIVE_VERSION) {
+            throw new SetupException(fault.explanation() + ", so it cannot be sent");
         }
         var _ = firstToAsk();
     }

@@ -103,7 +103,7 @@ public final class CeremonyCommand extends BaseCommand {
                 names = "--assets",
                 paramLabel = "FILE",
                 description =
-                        "The assets that it issues, as CSV: code,scale,issuer, and currency or commodity,grade,crop_year,measure. Add restricted (true or false) to change who needs consent to hold one, and held_by_others if other members open with any.")
+                        "The assets that it issues, as CSV: code,scale,issuer, and currency or commodity,grade,crop_year,measure. Add powers (consent, freeze, or both with a space between) for what the issuer may do to its holders, and held_by_others if other members open with any.")
         @Nullable
         Path assets;
 

@@ -20,7 +20,9 @@ import granary.protocol.register.Asset;
 import granary.protocol.register.RecordKey;
 import granary.protocol.transaction.AssetId;
 import granary.protocol.transaction.Goods;
+import granary.protocol.transaction.IssuerPowers;
 import granary.runtime.SetupException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
@@ -43,7 +45,8 @@ import tools.jackson.databind.node.ObjectNode;
         footer = {
             "",
             "An asset is written CODE@MEMBER, after the member that stands behind it. Examples:",
-            "  granary asset define USD@40 --currency 'US dollars' --scale 2 --issuer 40",
+            "  granary asset define USD@40 --currency 'US dollars' --scale 2 --issuer 40 \\",
+            "      --powers consent,freeze",
             "  granary asset define HRW2-27@0 --commodity wheat --grade 'HRW 2' \\",
             "      --crop-year 2027 --measure bushels --scale 3 --issuer 0",
             "  granary asset issue USD@40 --to 10030 --amount 50000.00",
@@ -103,20 +106,22 @@ public final class AssetCommand extends BaseCommand {
         String measure;
 
         @Option(
-                names = "--restricted",
-                negatable = true,
+                names = "--powers",
+                split = ",",
+                paramLabel = "POWER",
                 description =
-                        "Whether other members need the issuer's consent to hold it. By default a currency does, and grain does not.")
-        @Nullable
-        Boolean restricted;
+                        "What the issuer may ever do to the holders: consent (decide who may hold it), freeze, or both. By default nothing. None can be added later.")
+        List<String> powers = new ArrayList<>();
 
         @Mixin
         OperationSubmitter sending;
 
         @Override
         public Ending call() {
-            ObjectNode goods = OperationFields.of(goods())
-                    .put("restricted", restricted == null ? goods().isRestrictedByDefault() : restricted);
+            ObjectNode goods = OperationFields.of(goods());
+            IssuerPowers.named(powers)
+                    .names()
+                    .forEach(name -> goods.withArrayProperty("powers").add(name));
             return sending.run(
                     common,
                     _ -> OperationSubmitter.operation("define-asset")
@@ -258,9 +263,12 @@ public final class AssetCommand extends BaseCommand {
                     .row("Is", OperationDescriptions.of(asset.goods()))
                     .row("Issuer", "account %d at %s".formatted(asset.issuer(), member))
                     .row("Issued", Amounts.grouped(asset.issued(), asset.goods().scale()))
-                    .row(
-                            "Restricted",
-                            asset.consents().restricted() ? "yes: other members need the issuer's consent" : "no");
+                    .row("Powers", powersInWords(asset));
+            if (asset.powers().consent()) {
+                table.row(
+                        "Restricted",
+                        asset.consents().restricted() ? "yes: other members need the issuer's consent" : "no");
+            }
             asset.consents()
                     .members()
                     .forEach((named, consent) -> table.row(
@@ -326,6 +334,12 @@ public final class AssetCommand extends BaseCommand {
                     .flatMap(reading -> reading.value().stream())
                     .toList();
         }
+    }
+
+    static String powersInWords(Asset asset) {
+        return asset.powers().isEmpty()
+                ? "none: the issuer can never stop an account, or a hold"
+                : OperationDescriptions.warning(asset.id(), asset.powers()).strip();
     }
 
     private static ObjectNode fields(Asset asset) {

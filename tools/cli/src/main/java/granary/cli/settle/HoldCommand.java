@@ -210,10 +210,12 @@ public final class HoldCommand extends BaseCommand {
                     .put("remaining", Amounts.format(hold.remaining(), scale))
                     .put("height", height);
             json.remove("type");
+            proofBundle.asset(asset).powers().names().forEach(json.putArray("issuer_powers")::add);
             boolean expires = terms.expiresMillis() != Operation.PlaceHold.NEVER;
             var table = new TextTable()
                     .row("Hold", hold.id())
                     .row("State", hold.state())
+                    .row("Issuer's powers", AssetCommand.powersInWords(proofBundle.asset(asset)))
                     .row(
                             "Left",
                             "%s of %s %s"

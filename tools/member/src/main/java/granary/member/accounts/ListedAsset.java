@@ -9,7 +9,7 @@ import granary.protocol.codec.LayoutWriter;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.transaction.AssetId;
 import granary.protocol.transaction.Goods;
-import granary.protocol.transaction.MarkedGoods;
+import granary.protocol.transaction.IssuerPowers;
 import granary.protocol.transaction.Operation.DefineAsset;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -24,13 +24,13 @@ import java.util.regex.Pattern;
  *
  * @param issuer the serial of the member's account whose keys govern it
  * @param heldByOthers decimal text: how much of it other members' founding accounts are to hold, all together
- * @param restricted whether other members need the issuer's consent to open more accounts in it
+ * @param powers what the issuer may ever do to its holders
  */
-public record ListedAsset(String code, Goods goods, long issuer, String heldByOthers, boolean restricted)
+public record ListedAsset(String code, Goods goods, long issuer, String heldByOthers, IssuerPowers powers)
         implements Encodable {
     private static final CsvTable TABLE = new CsvTable(
             List.of("code", "scale", "issuer"),
-            List.of("currency", "commodity", "grade", "crop_year", "measure", "held_by_others", "restricted"),
+            List.of("currency", "commodity", "grade", "crop_year", "measure", "held_by_others", "powers"),
             List.of("held_by_others"),
             16,
             true);
@@ -44,9 +44,14 @@ public record ListedAsset(String code, Goods goods, long issuer, String heldByOt
                 "write 'held_by_others' like 0, 1250 or 12.50, with no more decimal places than the asset has");
     }
 
+    /** Lists an asset over whose holders the issuer has no power. */
+    public ListedAsset(String code, Goods goods, long issuer, String heldByOthers) {
+        this(code, goods, issuer, heldByOthers, IssuerPowers.NONE);
+    }
+
     /**
      * Reads {@code code,scale,issuer}, with {@code currency} or else {@code commodity,grade,crop_year,measure}, and
-     * optionally {@code held_by_others} and {@code restricted}.
+     * optionally {@code held_by_others} and {@code powers}.
      */
     static List<ListedAsset> read(Path file) {
         var assets = new TreeMap<String, ListedAsset>();
@@ -59,7 +64,7 @@ public record ListedAsset(String code, Goods goods, long issuer, String heldByOt
                         goods(row),
                         row.number("issuer"),
                         row.text("held_by_others").isEmpty() ? "0" : row.decimal("held_by_others"),
-                        restricted(row)),
+                        powers(row)),
                 (_, asset) -> MalformedException.require(
                         assets.putIfAbsent(asset.code, asset) == null, "an earlier row has this code"));
         bad.refuseIfAny();
@@ -68,7 +73,7 @@ public record ListedAsset(String code, Goods goods, long issuer, String heldByOt
 
     public DefineAsset definition(int member, int members) {
         return new DefineAsset(
-                new AssetId(member, code), goods, ListedAccount.numberOf(issuer, member, members), restricted);
+                new AssetId(member, code), goods, ListedAccount.numberOf(issuer, member, members), powers);
     }
 
     public BigInteger minorUnitsHeldByOthers() {
@@ -77,16 +82,12 @@ public record ListedAsset(String code, Goods goods, long issuer, String heldByOt
 
     @Override
     public void write(LayoutWriter out) {
-        out.text(code).put(new MarkedGoods(restricted, goods)).i64(issuer).text(heldByOthers);
+        out.text(code).put(powers).put(goods).i64(issuer).text(heldByOthers);
     }
 
-    private static boolean restricted(CsvRow row) {
-        return switch (row.text("restricted").toLowerCase(Locale.ROOT)) {
-            case "" -> goods(row).isRestrictedByDefault();
-            case "true" -> true;
-            case "false" -> false;
-            default -> throw new MalformedException("write 'restricted' as true or false");
-        };
+    private static IssuerPowers powers(CsvRow row) {
+        String names = row.text("powers").toLowerCase(Locale.ROOT);
+        return names.isEmpty() ? IssuerPowers.NONE : IssuerPowers.named(List.of(names.split(" +")));
     }
 
     /** A spreadsheet's no-break space looks like a space, so the message must show it. */

@@ -1,6 +1,7 @@
 package granary.member.ceremony;
 
 import granary.client.trade.Amounts;
+import granary.client.trade.OperationDescriptions;
 import granary.execution.HeapRequirement;
 import granary.member.node.HostAndPort;
 import granary.protocol.genesis.Capacity;
@@ -106,16 +107,14 @@ public record GenesisSummary(GenesisProposal proposal, long nowMillis) {
             case Goods.Grain grain ->
                 "%s of %s, %s, %d".formatted(grain.measure(), grain.commodity(), grain.grade(), grain.cropYear());
         };
-        return "%s is issued by %s with account %d, which thereby owes %s %s. %s"
+        return "%s is issued by %s with account %d, which thereby owes %s %s.%s"
                 .formatted(
                         asset.asset(),
                         proposal.genesis().members().get(asset.asset().member()).name(),
                         asset.issuer(),
                         Amounts.grouped(issued, asset.goods().scale()),
                         goods,
-                        asset.restricted()
-                                ? "It consents to the accounts above, and other members need its consent to open more."
-                                : "Any member may open accounts in it.");
+                        OperationDescriptions.warning(asset.asset(), asset.powers()));
     }
 
     private List<String> aboutMember(int index, SortedMap<AssetId, Position> holding) {

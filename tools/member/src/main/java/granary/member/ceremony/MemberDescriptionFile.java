@@ -5,6 +5,7 @@ import granary.member.accounts.ListedAccount;
 import granary.member.accounts.ListedAsset;
 import granary.member.node.HostAndPort;
 import granary.protocol.codec.LayoutReader;
+import granary.protocol.codec.LayoutWriter;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.crypto.Ed25519;
 import granary.protocol.crypto.PublicKey;
@@ -12,8 +13,9 @@ import granary.protocol.crypto.Signer;
 import granary.protocol.genesis.Member;
 import granary.protocol.genesis.ProtocolVersions;
 import granary.protocol.genesis.RecordLimits;
+import granary.protocol.transaction.Goods;
+import granary.protocol.transaction.IssuerPowers;
 import granary.protocol.transaction.Keyring;
-import granary.protocol.transaction.MarkedGoods;
 import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
@@ -37,7 +39,7 @@ public final class MemberDescriptionFile {
 
     record NodeEntry(String layer, String address, String key) {}
 
-    /** The goods are in their fixed layout, after the mark of a restricted asset, in hexadecimal. */
+    /** The goods are in their fixed layout, after any powers of the issuer, in hexadecimal. */
     record AssetEntry(String code, String goods, long issuer, String heldByOthers) {}
 
     record AccountEntry(long serial, String asset, String balance, List<String> keys, int threshold) {}
@@ -108,7 +110,11 @@ public final class MemberDescriptionFile {
     private static AssetEntry entry(ListedAsset asset) {
         return new AssetEntry(
                 asset.code(),
-                HexFormat.of().formatHex(new MarkedGoods(asset.restricted(), asset.goods()).encode()),
+                HexFormat.of()
+                        .formatHex(new LayoutWriter()
+                                .put(asset.powers())
+                                .put(asset.goods())
+                                .toArray()),
                 asset.issuer(),
                 asset.heldByOthers());
     }
@@ -126,8 +132,10 @@ public final class MemberDescriptionFile {
 
     private static ListedAsset asset(AssetEntry entry) {
         byte[] goods = PublicFiles.bytes(entry.goods(), entry.goods().length() / 2, "an asset's goods");
-        MarkedGoods marked = LayoutReader.decode(goods, MarkedGoods::read);
-        return new ListedAsset(entry.code(), marked.goods(), entry.issuer(), entry.heldByOthers(), marked.restricted());
+        return LayoutReader.decode(goods, in -> {
+            IssuerPowers powers = IssuerPowers.read(in);
+            return new ListedAsset(entry.code(), Goods.read(in), entry.issuer(), entry.heldByOthers(), powers);
+        });
     }
 
     private static ListedAccount account(AccountEntry entry) {

@@ -202,7 +202,7 @@ class CeremonyTest {
                 withFirstAccount(new ListedAccount(0, "USD", Keyring.of(thief), "7.00")),
                 withHoldings(own.holdings().assets(), own.holdings().accounts(), new RecordLimits(2, 0)),
                 withHoldings(
-                        List.of(new ListedAsset("USD", new Goods.Currency("US dollar", 2), 1, "0", true)),
+                        List.of(new ListedAsset("USD", new Goods.Currency("US dollar", 2), 1, "0")),
                         own.holdings().accounts(),
                         RecordLimits.STANDARD),
                 withFirstAccount(new ListedAccount(

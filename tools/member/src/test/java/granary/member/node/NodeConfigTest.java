@@ -226,8 +226,7 @@ class NodeConfigTest {
                         new Member("Mill", MEMBERS.get(1).publicKey())),
                 Stream.of(Layer.values()).map(NodeConfigTest::committee).toList(),
                 OpeningAccounts.of(
-                                List.of(new Operation.DefineAsset(
-                                        dollars, new Goods.Currency("US dollar", 2), 0, false)),
+                                List.of(new Operation.DefineAsset(dollars, new Goods.Currency("US dollar", 2), 0)),
                                 Stream.of(new OpeningAccounts.Opening(
                                         0, dollars, Keyring.of(signer(102).publicKey()), 5)))
                         .pin());

@@ -49,7 +49,7 @@ function inWords(operation, ownHold) {
       return [
         'Define ',
         assetLink(asset),
-        ` (${goodsInWords(operation.goods)}${operation.restricted ? ', restricted' : ''}), issued by `,
+        ` (${goodsInWords(operation.goods)}${operation.powers ? `, with the powers: ${operation.powers.join(', ')}` : ''}), issued by `,
         account(operation.issuer),
       ];
     case 'return':

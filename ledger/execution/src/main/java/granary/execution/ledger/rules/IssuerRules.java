@@ -15,7 +15,7 @@ import granary.protocol.transaction.Operation.SetRestricted;
 import java.util.function.UnaryOperator;
 
 /**
- * The rules by which an issuer decides who holds its asset. An issuer stops money, and never keys: an account that it
+ * The rules by which an issuer uses the powers that its asset declares. An issuer stops money, and never keys: an account that it
  * has frozen still governs its own assets and holds, or one issuer would have power over another's asset.
  */
 final class IssuerRules {
@@ -31,6 +31,9 @@ final class IssuerRules {
         }
         if (!AccountRules.areOpen(issuer)) {
             return AccountRules.whyNotOpen(issuer);
+        }
+        if (!asset.powers().permit(control)) {
+            return Outcome.NOT_PERMITTED;
         }
         return switch (control) {
             case SetRestricted set -> {

@@ -7,6 +7,7 @@ import granary.protocol.message.Message;
 import granary.protocol.state.Attestation;
 import granary.protocol.state.Receipt;
 import granary.protocol.verify.Verifier;
+import granary.testbed.model.ModelVersions;
 import granary.testbed.sim.Observer;
 import granary.testbed.sim.SimNode;
 import granary.testbed.sim.SimProcess;
@@ -32,7 +33,7 @@ public final class Checkers {
 
     public Checkers(SimWorld world) {
         Verifier verifier = world.keys().verifier();
-        batches = new DispersedBatches(verifier);
+        batches = new DispersedBatches(world);
         world.observe(batches);
         ordering = new OrderingCheckers(world, EnumSet.allOf(OrderingCheckers.Excuse.class));
         chain = ordering.chain;
@@ -51,7 +52,11 @@ public final class Checkers {
         chain.onFinal(block -> model.run(
                 block.header(),
                 block.batches().stream()
-                        .flatMap(batch -> batches.transactionsOf(batch.id()).stream())
+                        .map(batch -> batches.transactionsOf(batch.id()))
+                        .filter(batch -> batch.stream()
+                                .allMatch(transaction -> ModelVersions.has(
+                                        world.epoch().at(block.header().epoch()).version(), transaction.body())))
+                        .flatMap(List::stream)
                         .toList()));
         List.of(
                         packs,

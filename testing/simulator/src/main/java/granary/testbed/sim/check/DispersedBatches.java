@@ -14,9 +14,9 @@ import granary.protocol.verify.Fault;
 import granary.protocol.verify.Rejected;
 import granary.protocol.verify.Verdict;
 import granary.protocol.verify.Verified;
-import granary.protocol.verify.Verifier;
 import granary.testbed.sim.Observer;
 import granary.testbed.sim.SimProcess;
+import granary.testbed.sim.SimWorld;
 import granary.testbed.sim.Violation;
 import java.util.Collection;
 import java.util.HashMap;
@@ -28,14 +28,16 @@ import org.jspecify.annotations.Nullable;
 
 /** Every batch that was ever dispersed, as far as its pieces left the disperser. */
 final class DispersedBatches implements Observer {
+    private final SimWorld world;
     private final BatchVerifier verifier;
     private final Map<Hash, Dispersal> dispersals = new HashMap<>();
     private final Map<Hash, Verdict<List<Transaction>>> verdicts = new HashMap<>();
 
     private record Dispersal(BatchHeader header, SortedMap<Integer, Verified<Piece>> pieces) {}
 
-    DispersedBatches(Verifier verifier) {
-        this.verifier = verifier.batches();
+    DispersedBatches(SimWorld world) {
+        this.world = world;
+        verifier = world.keys().verifier().batches();
     }
 
     @Override
@@ -89,7 +91,8 @@ final class DispersedBatches implements Observer {
 
     private Verdict<List<Transaction>> open(Hash batch) {
         Dispersal dispersal = dispersal(batch);
-        return verdicts.computeIfAbsent(batch, _ -> verifier.batch(dispersal.header(), enoughPieces(dispersal)));
+        return verdicts.computeIfAbsent(
+                batch, _ -> world.verifier().batches().batch(dispersal.header(), enoughPieces(dispersal)));
     }
 
     private List<Verified<Piece>> enoughPieces(Dispersal dispersal) {

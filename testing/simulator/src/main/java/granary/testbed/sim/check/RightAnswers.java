@@ -13,6 +13,7 @@ import granary.protocol.state.Outcome;
 import granary.protocol.state.Receipt;
 import granary.protocol.state.Seal;
 import granary.protocol.transaction.TransactionKey;
+import granary.protocol.verify.Fault;
 import granary.protocol.verify.Verifier;
 import granary.testbed.sim.SimProcess;
 import granary.testbed.sim.Violation;
@@ -45,6 +46,9 @@ public final class RightAnswers {
             case Answer.Saved saved -> checkSaved(client, asked, saved);
             case Answer.Expired _ -> checkNeverRan(client, asked);
             case Answer.Unknown _ -> {}
+            case Answer.Invalid invalid
+            when invalid.fault() == Fault.INACTIVE_VERSION
+                    && verifier.get().genesis().version() == 2 -> {}
             case Answer.Invalid invalid ->
                 throw new Violation(client + " calls a sound transaction " + invalid.fault());
         }

@@ -111,7 +111,7 @@ final class LienMarket {
                 List.of(network.clientKey(member), keys.get(member)),
                 List.of(
                         new Operation.OpenAccount(issuer, NetworkPlan.DEMO_ASSET.asset(), keyringOf(member)),
-                        new Operation.DefineAsset(asset, goods, issuer, false)));
+                        new Operation.DefineAsset(asset, goods, issuer)));
     }
 
     private Transaction openAccountsOf(int trader) {

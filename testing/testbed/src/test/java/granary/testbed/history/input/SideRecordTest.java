@@ -92,7 +92,7 @@ class SideRecordTest {
                 0,
                 "settled",
                 new Operation.OpenAccount(20, TestGenesis.ASSET, keys),
-                new Operation.DefineAsset(WHEAT, new Goods.Currency("Wheat", 0), 20, false),
+                new Operation.DefineAsset(WHEAT, new Goods.Currency("Wheat", 0), 20),
                 new Operation.OpenAccount(SELLER, WHEAT, keys),
                 new Operation.OpenAccount(BUYER, WHEAT, keys),
                 new Operation.Issue(WHEAT, SELLER, 100));

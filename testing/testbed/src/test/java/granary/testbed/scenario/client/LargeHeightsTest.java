@@ -150,7 +150,7 @@ class LargeHeightsTest {
 
     private Ledger ledgerAt(long height) {
         var opening = OpeningAccounts.of(
-                List.of(new Operation.DefineAsset(TestGenesis.ASSET, new Goods.Currency("units", 0), 0, false)),
+                List.of(new Operation.DefineAsset(TestGenesis.ASSET, new Goods.Currency("units", 0), 0)),
                 IntStream.range(0, 5)
                         .mapToObj(number -> new OpeningAccounts.Opening(
                                 number,

@@ -41,6 +41,11 @@ export async function assetsPage(_, signal) {
   ];
 }
 
+const POWERS = {
+  consent: 'decides who may hold it',
+  freeze: 'may freeze any account, and the holds on it',
+};
+
 export async function assetPage(id, signal) {
   const { genesis, client } = await ledger();
   const reading = await client.asset(id, { signal });
@@ -50,6 +55,7 @@ export async function assetPage(id, signal) {
   const terms = facts([
     ['Promised by', memberOf(genesis, asset)],
     ['Issuer', accountLink(asset.issuer, `Account ${asset.issuer}`)],
+    ['Issuer’s powers', capital(asset.powers.map((power) => POWERS[power]).join(', and ') || 'none')],
     ['Scale', count(goods.scale, 'decimal place')],
   ]);
   return [
