@@ -266,7 +266,7 @@ public final class Gateway implements AutoCloseable {
                 new ConsoleRoutes(services),
                 new StateRoutes(services, scales),
                 new ListRoutes(services, scales),
-                new AssetFeedRoutes(services),
+                new AssetFeedRoutes(services, scales),
                 new HistoryRoutes(services, scales, ibans));
     }
 

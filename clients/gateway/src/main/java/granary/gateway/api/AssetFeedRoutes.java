@@ -21,9 +21,9 @@ import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** The HTTP routes for an asset's feed, by pages and as a stream. */
-public record AssetFeedRoutes(GatewayServices services) implements RouteGroup {
+public record AssetFeedRoutes(GatewayServices services, AssetScaleCache scales) implements RouteGroup {
     /** What a request asks for. A page's proof has the entries of all assets, so it is sent only on request. */
-    private record Subject(Asset asset, boolean withProofs) {}
+    private record Subject(AssetId asset, boolean withProofs) {}
 
     @Override
     public void addTo(RoutesConfig routes, RequestAdmission admission) {
@@ -39,11 +39,11 @@ public record AssetFeedRoutes(GatewayServices services) implements RouteGroup {
         AssetFeedPage page = services.reads()
                 .fresh(
                         call,
-                        left -> services.client().assetFeed(subject.asset.id(), cursor, Duration.ZERO, left),
+                        left -> services.client().assetFeed(subject.asset, cursor, Duration.ZERO, left),
                         found -> found.seal().height());
         List<AssetFeedPage.Item> items = page.items();
         call.share().hold(MemoryCosts.ENTRY_BYTES * items.size());
-        call.answer(toJson(subject, page, items));
+        call.answer(toJson(subject, page, items, call.timeLeft()));
     }
 
     private void stream(ApiCall call) throws InterruptedException {
@@ -56,14 +56,14 @@ public record AssetFeedRoutes(GatewayServices services) implements RouteGroup {
                     services.client()::epoch,
                     cursor -> services.client()
                             .atFloor()
-                            .assetFeed(subject.asset.id(), cursor, FeedStream.WAIT_FOR_NEWS, FeedStream.PAGE_TIMEOUT)
+                            .assetFeed(subject.asset, cursor, FeedStream.WAIT_FOR_NEWS, FeedStream.PAGE_TIMEOUT)
                             .join());
             List<AssetFeedPage.Item> items = page.items();
             return new FeedStream.Page(
                     page.cursor(),
                     page.nextCursor(),
                     items.size(),
-                    () -> toJson(subject, page, items),
+                    () -> toJson(subject, page, items, FeedStream.PAGE_TIMEOUT),
                     () -> position.moveTo(page.nextCursor()));
         });
     }
@@ -74,14 +74,15 @@ public record AssetFeedRoutes(GatewayServices services) implements RouteGroup {
         boolean withProofs = call.choice("proofs", "false", "true").equals("true");
         RecordReading<Asset> reading =
                 services.reads().fresh(call, left -> services.client().asset(id, left), RecordReading::height);
-        return new Subject(StateRoutes.found(call, reading, "asset " + id), withProofs);
+        return new Subject(StateRoutes.found(call, reading, "asset " + id).id(), withProofs);
     }
 
     private static EntryPlace place(String name, String text) {
         return MalformedException.naming(name, () -> EntryPlace.parse(text));
     }
 
-    private static ObjectNode toJson(Subject subject, AssetFeedPage page, List<AssetFeedPage.Item> items) {
+    private ObjectNode toJson(Subject subject, AssetFeedPage page, List<AssetFeedPage.Item> items, Duration timeout) {
+        int scale = scales.scaleOf(page.asset(), timeout);
         ObjectNode json = Json.object()
                 .put("asset", page.asset().toString())
                 .put("cursor", page.cursor().toString())
@@ -90,8 +91,7 @@ public record AssetFeedRoutes(GatewayServices services) implements RouteGroup {
                 .put("height", page.seal().height())
                 .put("time", Json.time(page.seal().timeMillis()));
         ArrayNode entries = json.putArray("entries");
-        items.forEach(item -> entries.add(HistoryRoutes.toJson(
-                        item.entry(), page.asset(), subject.asset.goods().scale())
+        items.forEach(item -> entries.add(HistoryRoutes.toJson(item.entry(), page.asset(), scale)
                 .put("member", item.entry().member())
                 .put("place", item.place().toString())));
         return subject.withProofs ? json.put("proof", Json.base64(page)) : json;

@@ -24,8 +24,10 @@ import granary.protocol.transaction.Origins;
 import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionKey;
 import io.javalin.config.RoutesConfig;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import tools.jackson.databind.node.ObjectNode;
 
 /** The HTTP routes that submit a draft, look up what became of it, and call it off. Each may be repeated at any gateway. */
@@ -41,7 +43,7 @@ public record DraftOutcomeRoutes(GatewayServices services, Wallet wallet) implem
     private void submit(ApiCall call) {
         Draft draft = draftIn(call);
         var _ = draft.transaction(draft.key());
-        DraftOutcome outcome = new DraftSettler(services.client()).submit(draft, call.timeLeft());
+        DraftOutcome outcome = settlerFor(call).submit(draft, call.timeLeft());
         call.count(outcome.toString());
         ObjectNode json = shown(call, draft, outcome);
         switch (outcome) {
@@ -62,13 +64,7 @@ public record DraftOutcomeRoutes(GatewayServices services, Wallet wallet) implem
     private void outcome(ApiCall call) throws InterruptedException {
         Draft draft = draftIn(call);
         services.reads().awaitOwnFloor(call::timeLeft);
-        // A look-up of what may yet run keeps a watch at the executors, so it counts against its caller.
-        if (!draft.hasDeadline()
-                && services.outcomes().ask(call, draft.key(), call.timeLeft()).join() instanceof Answer.Unknown) {
-            call.answerUnknown(shown(call, draft, new DraftOutcome.Unanswered()));
-            return;
-        }
-        DraftOutcome outcome = new DraftSettler(services.client()).outcome(draft, call.timeLeft());
+        DraftOutcome outcome = settlerFor(call).outcome(draft, call.timeLeft());
         if (outcome instanceof DraftOutcome.Unanswered) {
             call.answerUnknown(shown(call, draft, outcome));
         } else {
@@ -89,7 +85,7 @@ public record DraftOutcomeRoutes(GatewayServices services, Wallet wallet) implem
             call.logSignatures(List.of(signed.key()));
             return signed;
         };
-        DraftOutcome outcome = new DraftSettler(services.client()).callOff(draft, logged, call.timeLeft());
+        DraftOutcome outcome = settlerFor(call).callOff(draft, logged, call.timeLeft());
         ObjectNode json = shown(call, draft, outcome);
         if (outcome.isVoid()) {
             call.answer(json);
@@ -112,6 +108,31 @@ public record DraftOutcomeRoutes(GatewayServices services, Wallet wallet) implem
                         .because("the ticket is unused, or its deadline has passed")
                         .withAbsence(reading.proof(), call.grant()));
         call.answer(StateRoutes.putProof(Json.putKey(Json.object(), use.user()), reading.seal(), reading.proof()));
+    }
+
+    /** What is sent or looked up keeps a watch at the executors, so it takes one of its caller's places. */
+    private DraftSettler settlerFor(ApiCall call) {
+        return new DraftSettler(new DraftSettler.Answers() {
+            @Override
+            public CompletableFuture<RecordProof> record(RecordKey key, Duration timeout) {
+                return services.client().record(key, timeout).thenApply(RecordReading::proof);
+            }
+
+            @Override
+            public CompletableFuture<Answer> submit(Transaction transaction, Duration timeout) {
+                return services.outcomes()
+                        .charge(
+                                call,
+                                transaction.key(),
+                                timeout,
+                                () -> services.client().submit(transaction, timeout));
+            }
+
+            @Override
+            public CompletableFuture<Answer> outcome(TransactionKey key, Duration timeout) {
+                return services.outcomes().ask(call, key, timeout);
+            }
+        });
     }
 
     private Draft draftIn(ApiCall call) {

@@ -24,7 +24,7 @@ import java.util.function.Supplier;
  */
 public final class DraftSettler {
     /** The verified answers that it needs, as {@link GranaryClient} gives them. */
-    interface Answers {
+    public interface Answers {
         CompletableFuture<RecordProof> record(RecordKey key, Duration timeout);
 
         CompletableFuture<Answer> submit(Transaction transaction, Duration timeout);
@@ -34,7 +34,7 @@ public final class DraftSettler {
 
     private final Answers ledger;
 
-    DraftSettler(Answers ledger) {
+    public DraftSettler(Answers ledger) {
         this.ledger = ledger;
     }
 

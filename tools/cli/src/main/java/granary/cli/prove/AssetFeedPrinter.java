@@ -21,10 +21,12 @@ import tools.jackson.databind.node.ObjectNode;
 /** Prints an asset's feed for the {@code feed} command. */
 final class AssetFeedPrinter {
     private final CommonOptions common;
-    private final Asset asset;
+    private final Supplier<Asset> definition;
     private final BiFunction<EntryPlace, Duration, AssetFeedPage> pages;
     private final AssetFeedPosition position;
     private final Supplier<Epoch> epoch;
+    private Asset asset;
+    private long assetEpoch;
     private boolean hasMore;
     private long sealedHeight;
     private long shown;
@@ -32,12 +34,14 @@ final class AssetFeedPrinter {
     /** @param pages gives the page at a cursor, after waiting so long at most for its first block */
     AssetFeedPrinter(
             CommonOptions common,
-            Asset asset,
+            Supplier<Asset> definition,
             EntryPlace cursor,
             Supplier<Epoch> epoch,
             BiFunction<EntryPlace, Duration, AssetFeedPage> pages) {
         this.common = common;
-        this.asset = asset;
+        this.definition = definition;
+        assetEpoch = epoch.get().number();
+        asset = definition.get();
         this.pages = pages;
         position = new AssetFeedPosition(cursor);
         this.epoch = epoch;
@@ -77,6 +81,11 @@ final class AssetFeedPrinter {
             page = position.read(epoch, cursor -> pages.apply(cursor, wait));
         } catch (FeedPosition.GivenUpException e) {
             throw new SetupException(String.valueOf(e.getMessage()), e);
+        }
+        // A handover may rule out the seal that proved the asset's scale.
+        if (page.seal().epoch() != assetEpoch) {
+            asset = definition.get();
+            assetEpoch = page.seal().epoch();
         }
         List<AssetFeedPage.Item> items = page.items();
         boolean isCut = items.size() > most;

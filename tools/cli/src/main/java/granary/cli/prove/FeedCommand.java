@@ -110,7 +110,7 @@ public final class FeedCommand extends BaseCommand implements Callable<Integer> 
         try (var session = new ClientSession(ledger, ledger.defaultMember())) {
             var printer = new AssetFeedPrinter(
                     common,
-                    session.proofBundle(timeout.deadline()).asset(id),
+                    () -> session.proofBundle(timeout.deadline()).asset(id),
                     first,
                     session::epoch,
                     (from, wait) -> session.read(
