@@ -236,6 +236,22 @@ describe('a client', () => {
     await assert.rejects(afterHandover(9n), /ruled out entry 1/);
   });
 
+  test("follows an asset into a new epoch only if every block that it has passed stands", async () => {
+    const kept = knowing('first').epoch.opening.height;
+    const afterHandover = async (nextCursor: string) => {
+      const client = clientAtFloor('');
+      client.assetFeed = async (_, cursor) =>
+        ({ value: { entries: [cursor], nextCursor, hasMore: true }, height: kept + 5 }) as never;
+      const entries = client.followAsset('UNIT@0', '0');
+      await entries.next();
+      client.genesis.learn(handoversIn(row('handovers', 'first')));
+      return (await entries.next()).value;
+    };
+
+    assert.equal(await afterHandover(`${kept + 1}-0`), `${kept + 1}-0`);
+    await assert.rejects(afterHandover(`${kept + 1}-1`), /ruled out the blocks after/);
+  });
+
   test("reads a payer's scale again after a handover (B2381)", async () => {
     const genesis = knowing('');
     const sent: unknown[] = [];

@@ -27,8 +27,14 @@ public final class AssetFeedPosition {
     /** Returns the page at the cursor. The epoch must be that of the client which reads it. */
     public AssetFeedPage read(Supplier<Epoch> epoch, Function<EntryPlace, AssetFeedPage> pageAt) {
         AssetFeedPage page = pageAt.apply(cursor);
-        if (page.seal().epoch() > sealed.epoch()) {
-            long kept = epoch.get().at(sealed.epoch() + 1).start().height();
+        reach(new SeenHeight(page.seal().epoch(), page.seal().height()), epoch.get());
+        return page;
+    }
+
+    /** Notes the seal of a page, and throws if a handover before it has ruled out a block that the reader has passed. */
+    void reach(SeenHeight seal, Epoch known) {
+        if (seal.epoch() > sealed.epoch()) {
+            long kept = known.at(sealed.epoch() + 1).start().height();
             long passed = cursor.index() > 0 ? cursor.height() : cursor.height() - 1;
             if (Math.min(passed, sealed.height()) > kept) {
                 throw new FeedPosition.GivenUpException(
@@ -36,8 +42,7 @@ public final class AssetFeedPosition {
                                 .formatted(kept, kept + 1));
             }
         }
-        sealed = new SeenHeight(page.seal().epoch(), page.seal().height());
-        return page;
+        sealed = seal;
     }
 
     /** Moves to a place in the page that was last read, or to its end. */

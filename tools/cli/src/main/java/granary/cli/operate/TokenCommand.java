@@ -19,6 +19,7 @@ import granary.gateway.access.Permission;
 import granary.gateway.access.Revocations;
 import granary.gateway.access.TokenGrant;
 import granary.gateway.access.TokenStore;
+import granary.protocol.genesis.ProtocolVersions;
 import granary.protocol.keys.KeyLog;
 import granary.protocol.transaction.AssetId;
 import granary.runtime.SetupException;
@@ -129,6 +130,9 @@ final class TokenCommand extends BaseCommand {
                         "Let it sign for any account and amount, for ever. A token that signs needs this or a limit.")
         boolean unlimited;
 
+        @Mixin
+        TimeoutOption timeout;
+
         @Override
         public Integer call() {
             if (rights.isEmpty() || rights.contains(Permission.NONE)) {
@@ -145,11 +149,25 @@ final class TokenCommand extends BaseCommand {
                     Optional.ofNullable(expires).map(time -> TimeArgument.ahead(time, System.currentTimeMillis()));
             requireLimitsOrUnlimited(grant, grant.isLimited() || end.isPresent());
             GatewayConfig config = GatewayConfig.of(common.dir());
-            LedgerAccess.open(common.dir()).close();
+            try (LedgerAccess ledger = LedgerAccess.open(common.dir())) {
+                if (!daily.isEmpty()) {
+                    requireCounters(ledger);
+                }
+            }
             var _ = GatewayData.operatorToken(config);
             String token = config.tokens().create(name, grant, end);
             common.print(Map.of("name", name, "token", token), token);
             return ExitCode.DONE;
+        }
+
+        /** The folder may have missed the activation, so the ledger is asked before the token is refused. */
+        private void requireCounters(LedgerAccess ledger) {
+            if (ledger.epoch().version() < ProtocolVersions.THIRD) {
+                try (var session = new ClientSession(ledger, ledger.defaultMember())) {
+                    ProtocolVersions.requireActive(
+                            session.presentEpoch(timeout.deadline()), ProtocolVersions.THIRD, "a daily limit");
+                }
+            }
         }
 
         private void requireLimitsOrUnlimited(TokenGrant grant, boolean hasLimit) {
