@@ -36,3 +36,21 @@ A withdrawal of consent leaves earlier holds collectable, or it would destroy a 
 
 The first transfer rule returned at once if either status byte was not zero. A payer without consent may still pay, so that path skipped the check of its funds.
 `TradePropertiesTest` found it on its first run, before it was committed, when the executor's own guard against overdrafts stopped the ledger. It is now a planted bug.
+
+## Powers are declared, and never added
+
+As first built, every issuer could restrict and freeze, in old assets too, and a new currency was restricted by default. A model that tried the ledger as a bank would found the flaw: a freeze stops a hold from being posted,
+so a cooperative could keep a bank from collecting its lien for ever. That version is commit `c653abc9`, and was never released.
+
+| Option | Why not |
+|---|---|
+| A freeze spares the holds that are already placed | A holder would keep its money in a hold for an accomplice, as above |
+| A freeze lapses, and must be renewed | The issuer renews it |
+| Powers may be added, and bind only later accounts or holds | Each account and hold would need a record of its terms, and one asset's units would differ in worth |
+| Currencies have both powers by default | A request that 0.4.0 documents would define another asset than before, and be refused on a ledger of version 2 |
+| **The definition declares the powers, and the default is none** | |
+
+A lender now needs one look at a record that cannot change. The price is that a bank which wants these powers over its existing currency must define a new one, and have its holders move.
+
+The powers are one byte of bits after a tag, and an asset without any has neither byte. The six other bits are malformed, so a later version can give one to a new power, with its fields after that byte.
+Drafts name the powers wherever an account is opened or a hold placed. A proof of an ended epoch could hide them, so the present must bear them out, as it does an asset's scale.

@@ -1518,3 +1518,13 @@ A model that wrote none of these changes read them, including those of the last 
 | `OperationJsonTest` | As strict for the old operations. Its round trip lacks a return, and has only one of the issuer's controls |
 | `HistoryFolderTest.aSalvagedDatabaseIsKept…`, in place of `aDamagedDatabaseIsKept…` | The assertions are the same, and the change is right, since a database must not go before it is salvaged. **Narrower:** it makes `damaged-first` itself, so it no longer shows that the product gives the folder that name |
 | `ModelIssuerRules`, in `b82f536f` | As strict. The rule is the same, and reads the issuer's account only where it needs it |
+
+## The waiting work lands
+
+The last four sections came with [that work](unreleased-controls.md). Of their changes, those to `RetiredLinksTest`, `SimAmendment`, `HistoryFolderTest` and the three planted bugs did not land.
+
+| Test | Change |
+|---|---|
+| `ChaosRunTest`'s seeds that once failed | A reader found above that issuers' decisions change their stories. They now run on version 2, in which traders draw just what they drew in 0.4.0 |
+| `ChaosRunTest`'s other seeds | They run on version 3, so their load gains issuers' decisions and charges. Their faults, limits and demands are unchanged, and they must meet the new outcomes too |
+| `TradeVectorsTest` | It runs for both versions. The vectors of version 2 are unchanged |

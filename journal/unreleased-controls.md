@@ -1,14 +1,29 @@
-# The work that waits in `c653abc9`
+# The work that waited in `c653abc9`
 
-CI refused the work that followed `936464d3`, because of [B2150](bugs/B2150-warm-up-with-four-seconds-to-spare.md). Only its last tree survived, and that is commit `c653abc9`. The next commit restores `936464d3`.
+CI refused the work that followed `936464d3`, because of [B2150](bugs/B2150-warm-up-with-four-seconds-to-spare.md). Only its last tree survived, and that is commit `c653abc9`. The next commit restored `936464d3`.
+Release 0.4.0 took back a few parts, and fixed over two hundred bugs. Release 0.5.0 has the rest, by a cherry-pick with 102 conflicts.
+The entries that came with it give figures and commits of that lost line of work, and were not measured again.
 
 | Part | State |
 |---|---|
-| B1184's [salvage](salvage.md), B1260 to B1262, B1295 to B1300, and [the generated clients](generated-clients.md) | Brought back. B1299 is now fixed in the nodes, and not in the simulator |
-| Issuers' consent, drafts' deadlines, returns, lists, assets' feeds, tokens' separate rights and daily limits, and the guide to containers | Waiting, with their entries in that commit's journal |
-| The speed work, and its measurements on separate machines and of an aged ledger | Waiting |
-| `forced.pml`, which models B1020's rule | Brought back |
-| The audit from two refilled holders in the drill `packs` | Not yet brought back |
+| [Issuers' consent](issuer-consent.md), [drafts' deadlines](draft-deadlines.md), [returns](returns.md), [lists and assets' feeds](lists.md), [tokens' rights and daily limits](daily-limits.md), [containers](containers.md), the speed work, and the drills | In 0.5.0. The new rules are [version 3](third-version.md) |
+| B1184's [salvage](salvage.md), B1260 to B1262, B1295 to B1300, [the generated clients](generated-clients.md) and `forced.pml` | In 0.4.0, in newer forms, which were kept. B1299 is fixed in the nodes, so that commit's change to the simulator was dropped |
+| `CheckpointCutTest`, a test of a client's first seal, and four changes to planted bugs | Dropped. 0.4.0 had closed the same gaps with tests of its own |
+| Tables that it moved from the manual and `SECURITY.md` to the journal | Dropped. They describe the product, and stay where they were |
+
+Some files merged without a conflict and were wrong all the same. `FinalizedChain` had three methods twice, a planted bug had its lines twice, and `check-typescript` called a script that 0.4.0 had replaced.
+
+## The bugs fixed since, asked of the new features
+
+| Kind | Did it apply? |
+|---|---|
+| A read misses a saved payment ([B2040](bugs/B2040-reads-missed-saved-payments.md)) | Yes. Lists and assets' feeds merged cleanly, and so still read at the client's floor. They now find the present first |
+| Retired keys forge a proof in a draft (B2640) | Yes, once a lender relies on an asset's powers. They are now among the facts that the present must bear out |
+| A drafter chooses a bystander's origin (B2008) | The newer check covers all the bodies of a draft with a deadline, since they share one origin |
+| Retired keys in a rule | No. A return counts only the executors of its block's epoch |
+| State that outlives an epoch (B2453) | No. The readers and the server of lists are made anew in each epoch |
+| Abandoned requests fill a quota, and its member is blamed (B2331) | No. A list's request lapses after 10 s, and a full quota blames nobody |
+| What a message costs | The three new requests have their bounds and their rows in `SECURITY.md`, and `ExtremeMessagesTest` sends them |
 
 ## Findings that hold without it
 

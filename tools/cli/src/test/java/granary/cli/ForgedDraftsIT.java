@@ -25,6 +25,7 @@ import granary.protocol.state.Seal;
 import granary.protocol.state.StateSummary;
 import granary.protocol.transaction.Goods;
 import granary.protocol.transaction.HoldId;
+import granary.protocol.transaction.IssuerPowers;
 import granary.protocol.transaction.Operation;
 import granary.protocol.transaction.Operation.PlaceHold;
 import granary.protocol.transaction.TransactionBody;
@@ -93,6 +94,17 @@ class ForgedDraftsIT extends GatewayFixture {
                 .done();
         gateway.signed(SIGN, bodyOf(draft(old, new Operation.ReleaseHold(lien))))
                 .ok();
+    }
+
+    @Test
+    void forgedPowersOfAnIssuerAreShownToNobody() {
+        Asset unit = old.asset(old.account(1).asset());
+        Draft draft = draft(
+                with(new Asset(
+                        unit.id(), unit.goods(), unit.issuer(), unit.issued(), IssuerPowers.FREEZE, unit.consents())),
+                new Operation.PlaceHold(1, 2, 5, 2, 2, Operation.PlaceHold.NEVER));
+
+        gateway.post("/v1/drafts/explain", bodyOf(draft)).problem("bad-draft");
     }
 
     @Test

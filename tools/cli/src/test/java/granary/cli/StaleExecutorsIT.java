@@ -7,6 +7,8 @@ import granary.localnet.LocalGateway;
 import granary.localnet.LocalNetwork;
 import granary.protocol.crypto.Ed25519;
 import granary.protocol.genesis.NodeId;
+import granary.protocol.list.Selection;
+import granary.protocol.register.Account;
 import granary.protocol.verify.Verifier;
 import granary.runtime.ClientRuntime;
 import granary.runtime.DirectorySource;
@@ -79,6 +81,18 @@ class StaleExecutorsIT {
                                 .orElseThrow()
                                 .balance())
                         .isEqualTo(1_000_005);
+                var lister = GranaryClient.connect(
+                        runtime,
+                        DirectorySource.of(network.genesis()),
+                        0,
+                        network.keys().memberClient(0));
+                var accounts = new Selection.AccountsOf(network.genesis().memberOf(PAYEE));
+                assertThat(lister.list(accounts, accounts.start(), 10, TIMEOUT)
+                                .join()
+                                .records())
+                        .anyMatch(record -> record instanceof Account payee
+                                && payee.number() == PAYEE
+                                && payee.balance() == 1_000_005);
             }
             assertThat(gateway.balance(PAYEE)).isEqualTo("1000005");
 

@@ -37,7 +37,7 @@ final class PlausibleOperations {
     }
 
     /** An issuer, its asset and the first holders, of whom each step relies on the ones before. */
-    List<Operation> newAsset() {
+    List<Operation> newAsset(boolean mayHavePowers) {
         var steps = new ArrayList<Operation>();
         long issuer = market.anyAccount(_ -> random.nextInt(32) == 0)
                 .map(Account::number)
@@ -46,7 +46,8 @@ final class PlausibleOperations {
         Goods goods = random.nextBoolean()
                 ? new Goods.Currency("Dollar", 2)
                 : new Goods.Grain("Wheat", "No. 2", 2026, "bushel", 3);
-        var powers = new IssuerPowers(random.nextInt(4) > 0, random.nextInt(4) > 0);
+        IssuerPowers powers =
+                mayHavePowers ? new IssuerPowers(random.nextInt(4) > 0, random.nextInt(4) > 0) : IssuerPowers.NONE;
         steps.add(new Operation.DefineAsset(asset, goods, issuer, powers));
         if (powers.consent() && goods instanceof Goods.Grain) {
             steps.add(new Operation.SetRestricted(asset, false));
@@ -54,7 +55,7 @@ final class PlausibleOperations {
         for (int holders = 0; holders < 3; holders++) {
             long holder = open(asset, steps);
             steps.add(new Operation.Issue(asset, holder, random.nextLong(1, 1_000_000)));
-            if (random.nextInt(2) == 0 && powers.equals(IssuerPowers.CONSENT_AND_FREEZE)) {
+            if (powers.equals(IssuerPowers.CONSENT_AND_FREEZE) && random.nextBoolean()) {
                 steps.addAll(stopAndLift(asset, holder));
             }
         }

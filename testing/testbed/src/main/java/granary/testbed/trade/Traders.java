@@ -4,6 +4,7 @@ import granary.protocol.codec.Bytes;
 import granary.protocol.crypto.PublicKey;
 import granary.protocol.crypto.Signer;
 import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.ProtocolVersions;
 import granary.protocol.register.Account;
 import granary.protocol.register.Catalogue;
 import granary.protocol.transaction.Goods;
@@ -16,6 +17,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.function.IntSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
@@ -28,14 +30,22 @@ public final class Traders {
     private final PlausibleOperations deals;
     private final RandomOperations blunders;
     private final IssuerDecisions decisions;
+    private final IntSupplier version;
 
-    /** The accounts that they open are numbered above {@code firstNumber}, and belong to the first {@code managers} members. */
+    /** The accounts that they open are numbered above {@code firstNumber}, and belong to the first {@code managers} members. They use only what the present version of the protocol has. */
     public Traders(
-            Genesis genesis, Market market, TraderKeys keys, RandomGenerator random, int managers, long firstNumber) {
+            Genesis genesis,
+            IntSupplier version,
+            Market market,
+            TraderKeys keys,
+            RandomGenerator random,
+            int managers,
+            long firstNumber) {
         this.genesis = genesis;
         this.market = market;
         this.keys = keys;
         this.random = random;
+        this.version = version;
         deals = new PlausibleOperations(genesis.members().size(), managers, market, keys, random, firstNumber);
         blunders = new RandomOperations(market, keys, deals, random);
         decisions = new IssuerDecisions(genesis.members().size(), market, keys, deals, random);
@@ -45,7 +55,7 @@ public final class Traders {
     public List<Transaction> draw(long nowMillis) {
         List<Operation> operations = operations(nowMillis);
         if (operations.isEmpty()) {
-            operations = deals.newAsset();
+            operations = deals.newAsset(isThird());
         }
         if (operations.size() == 2 && random.nextBoolean()) {
             return operations.stream()
@@ -76,9 +86,13 @@ public final class Traders {
                 .toList();
     }
 
+    private boolean isThird() {
+        return version.getAsInt() >= ProtocolVersions.THIRD;
+    }
+
     private List<Operation> operations(long nowMillis) {
-        return switch (random.nextInt(28)) {
-            case 0 -> deals.newAsset();
+        return switch (random.nextInt(isThird() ? 28 : 25)) {
+            case 0 -> deals.newAsset(isThird());
             case 1 -> deals.newAccount();
             case 2, 3, 4, 5 -> deals.trade();
             case 6, 7 -> deals.issueOrRedeem();
@@ -90,7 +104,7 @@ public final class Traders {
             case 19 ->
                 Stream.concat(deals.trade().stream(), Stream.of(blunders.draw(nowMillis)))
                         .toList();
-            case 20, 21, 22 -> decisions.draw();
+            case 25, 26, 27 -> decisions.draw();
             default -> List.of(blunders.draw(nowMillis));
         };
     }

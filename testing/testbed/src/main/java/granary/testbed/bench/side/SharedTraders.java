@@ -40,6 +40,7 @@ final class SharedTraders {
                 List.of());
         traders = new Traders(
                 genesis,
+                genesis::version,
                 market,
                 keys,
                 random,

@@ -3,6 +3,7 @@ package granary.testbed.sim.chaos;
 import granary.protocol.genesis.Capacity;
 import granary.protocol.genesis.Committee;
 import granary.protocol.genesis.Epoch;
+import granary.protocol.genesis.ProtocolVersions;
 import granary.protocol.genesis.RecordLimits;
 import granary.protocol.genesis.Role;
 import granary.testbed.sim.SimAmendment;
@@ -106,6 +107,7 @@ final class ChaosAmendments {
         boolean shrinks = kind == 1 && resized.size() % 3 != 1;
         seats.removeIf(seat -> shrinks && seat.equals(resized.nodes().getLast()));
         SimAmendment draft = chaos.ledger().replacing(seats);
+        draft.change(terms -> terms.withVersion(ProtocolVersions.newest()));
         if (shrinks) {
             draft.shrink(resized.layer(), resized.size() - 1);
         }

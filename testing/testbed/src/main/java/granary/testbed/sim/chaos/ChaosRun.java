@@ -6,6 +6,7 @@ import granary.execution.archive.Checkpointer;
 import granary.execution.catchup.StateSyncClient;
 import granary.execution.index.IndexMode;
 import granary.protocol.genesis.Layer;
+import granary.protocol.genesis.ProtocolVersions;
 import granary.protocol.genesis.RecordLimits;
 import granary.protocol.genesis.Volumes;
 import granary.protocol.register.LeafRange;
@@ -64,6 +65,9 @@ public final class ChaosRun {
     /** From this seed on, members also use tickets and return payments. The earlier seeds tell the stories that they always did. */
     static final long FIRST_SEED_WITH_RETURNS = 30_000;
 
+    /** From this seed on, one in ten starts with version 2 of the protocol, and its first amendment activates version 3. */
+    static final long FIRST_SEED_WITH_ACTIVATIONS = 40_000;
+
     /** The last takes a snapshot at the least excuse. */
     private static final List<ExecutionTuning> TUNINGS = List.of(
             ExecutionTuning.STANDARD,
@@ -119,7 +123,7 @@ public final class ChaosRun {
         size = sizes.draw(random);
         ledger = new Simulation(
                 worldSeed,
-                withVolumes(genesis(size, seed), seed, business),
+                withVolumes(genesis(size, seed), seed, business).atVersion(firstVersion(seed, business)),
                 TUNINGS.get(random.nextInt(TUNINGS.size())));
         world = ledger.world();
         world.allowWaitsOf(RECOVERY_MILLIS);
@@ -140,6 +144,12 @@ public final class ChaosRun {
         amending = business == WorkloadKind.EVERYTHING && seed >= FIRST_SEED_WITH_AMENDMENTS && seed % 2 == 1
                 ? Optional.of(new ChaosAmendments(chaos, random.split(), seed >= FIRST_SEED_WITH_NEW_MEMBERS))
                 : Optional.empty();
+    }
+
+    /** The seeds that were kept with less than everything were found under version 2. */
+    private static int firstVersion(long seed, WorkloadKind business) {
+        boolean activates = seed >= FIRST_SEED_WITH_ACTIVATIONS && seed % 10 == 1;
+        return business != WorkloadKind.EVERYTHING || activates ? ProtocolVersions.FIRST : ProtocolVersions.newest();
     }
 
     /** For adding an observer, or wrapping nodes, before the run. */

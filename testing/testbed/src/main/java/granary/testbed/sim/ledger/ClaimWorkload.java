@@ -3,6 +3,7 @@ package granary.testbed.sim.ledger;
 import granary.client.answer.KeyLogReading;
 import granary.protocol.codec.Bytes;
 import granary.protocol.crypto.Signer;
+import granary.protocol.genesis.ProtocolVersions;
 import granary.protocol.keys.Charge;
 import granary.protocol.keys.ChargeDay;
 import granary.protocol.keys.Claim;
@@ -110,8 +111,10 @@ public final class ClaimWorkload {
                         .toList(),
                 new Fingerprint(random.nextLong(), 0),
                 Bytes.wrap(detail));
-        Claim claim =
-                bare.withCharges(charges(new SplittableRandom(bare.fingerprint().high()), world.wallMillis()));
+        Claim claim = world.epoch().version() < ProtocolVersions.THIRD
+                ? bare
+                : bare.withCharges(
+                        charges(new SplittableRandom(bare.fingerprint().high()), world.wallMillis()));
         TransactionId id = TransactionId.at(world.wallMillis(), random);
         if (random.nextInt(4) == 0) {
             return keys.claimed(TransactionBody.note(keys.genesis(), id, claim), claimant, claimant);

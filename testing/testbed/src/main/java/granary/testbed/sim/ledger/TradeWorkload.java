@@ -62,7 +62,14 @@ public final class TradeWorkload {
                 LongStream.range(0, TestGenesis.ACCOUNTS)
                         .mapToObj(genesis::accountSigner)
                         .toList());
-        traders = new Traders(world.genesis(), market, keys, random, TestGenesis.MEMBERS, TestGenesis.ACCOUNTS);
+        traders = new Traders(
+                world.genesis(),
+                () -> world.epoch().version(),
+                market,
+                keys,
+                random,
+                TestGenesis.MEMBERS,
+                TestGenesis.ACCOUNTS);
     }
 
     /** They act about this often, for as long as the workload runs. */

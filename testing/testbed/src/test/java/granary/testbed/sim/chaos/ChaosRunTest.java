@@ -87,6 +87,16 @@ class ChaosRunTest {
     }
 
     @Test
+    void theThirdVersionIsActivatedInAStorm() {
+        long first = ChaosRun.FIRST_SEED_WITH_ACTIVATIONS + 1;
+        SeedSweep.Summary summary =
+                SeedSweep.of(0, 4, 2, run -> new ChaosRun(first + 10 * run, SizeDistribution.SMALL).run(), _ -> {});
+
+        assertThat(summary.failures()).map(RunReport::describe).isEmpty();
+        assertThat(summary.answers()).containsKey("entry:return");
+    }
+
+    @Test
     void everyRetryOfAnExpiredIdInAStormGetsAnOutcome() {
         long first = ChaosRun.FIRST_SEED_WITH_RETRIES_IN_THE_STORM;
         SeedSweep.Summary summary =
