@@ -10,6 +10,7 @@ import granary.client.trade.ProofBundle;
 import granary.client.trade.TradeException;
 import granary.member.ceremony.MemberFolder;
 import granary.protocol.genesis.Epoch;
+import granary.protocol.genesis.InactiveVersionException;
 import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.ProtocolVersions;
@@ -282,7 +283,15 @@ public final class ClientSession implements AutoCloseable {
     }
 
     private <T> Optional<T> askOnce(Duration timeout, Query<T> query) {
-        return ask(timeout, (client, left) -> query.send(client, left).handle((read, _) -> Optional.ofNullable(read)));
+        return ask(timeout, (client, left) -> query.send(client, left).handle(ClientSession::unlessUnanswered));
+    }
+
+    /** Waiting longer would not help a read that the ledger's version lacks, so that failure is passed on. */
+    private static <T> Optional<T> unlessUnanswered(@Nullable T read, @Nullable Throwable failure) {
+        if (failure != null && failure.getCause() instanceof InactiveVersionException inactive) {
+            throw inactive;
+        }
+        return Optional.ofNullable(read);
     }
 
     private Answer answer(TransactionKey key, Duration timeout, Query<Answer> query) {

@@ -1,0 +1,71 @@
+package granary.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import granary.testkit.Slow;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import org.assertj.core.api.SoftAssertions;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** Every way to a feature of version 3 says what is missing on a ledger of version 2, and works once that is activated. */
+@Slow(seconds = 60)
+class SecondVersionIT {
+    private static final String MOVE = "{'type': 'transfer', 'from': 20, 'to': 21, 'amount': '1', 'asset': 'UNIT@0'}";
+    private static final List<String> READS = List.of(
+            "/v1/members/0/accounts",
+            "/v1/assets/UNIT@0/holders",
+            "/v1/accounts/21/holds",
+            "/v1/assets/UNIT@0/entries");
+
+    @Test
+    void whatNeedsVersion3SaysSoAndThenWorks(@TempDir Path dir) throws Exception {
+        try (var ledger = new OldLedger(dir, "936464d3")) {
+            ledger.up();
+            Terminal granary = ledger.granary;
+            granary.run("transfer --from 20 --to 21 --amount 5").done();
+            List<JsonNode> paid = granary.run("statement 21").done().findValues("sequence");
+            List<String> commands = List.of(
+                    "account list --member 0",
+                    "asset holders UNIT@0",
+                    "hold list 21",
+                    "feed --asset UNIT@0",
+                    "asset define CHF@3 --currency CHF --scale 2 --issuer 3 --powers consent,freeze",
+                    "return --from 21 --amount 1 --asset UNIT@0 --sequence " + paid.getLast(),
+                    "transfer --from 20 --to 21 --amount 1 --until +1h --draft ~/later.json",
+                    "gateway token create desk --may pay --daily UNIT@0=1 --zone UTC");
+            List<String> controls = List.of(
+                    "asset restrict UNIT@0", "asset consent give UNIT@0 --member 1", "account freeze 21 --as-issuer");
+            String back = "{'type': 'return', 'from': 21, 'amount': '1', 'asset': 'UNIT@0', 'sequence': %s}"
+                    .formatted(paid.getLast());
+            String draft = "{'operations': [%s], 'deadline': '%s'}"
+                    .formatted(MOVE, Instant.now().plusSeconds(3600));
+
+            try (GatewayCaller gateway = GatewayCaller.of(granary.dir())) {
+                SoftAssertions.assertSoftly(softly -> {
+                    commands.forEach(
+                            line -> softly.check(() -> granary.run(line).wasBadInput("version 3")));
+                    controls.forEach(
+                            line -> softly.check(() -> granary.run(line).wasBadInput("lacks the power")));
+                    READS.forEach(path ->
+                            softly.check(() -> gateway.getWithToken(path).problem("inactive-version")));
+                    softly.check(
+                            () -> gateway.getWithToken("/v1/assets/UNIT@0/feed").problem("inactive-version"));
+                    softly.check(() -> gateway.operate(back).problem("inactive-version"));
+                    softly.check(() -> gateway.signed("/v1/drafts", draft).problem("inactive-version"));
+                });
+                assertThat(gateway.getWithToken("/v1/token").ok().get("daily")).isEmpty();
+
+                granary.run("amend --protocol-version 3").done();
+
+                commands.forEach(line -> granary.run(line).done());
+                READS.forEach(path -> gateway.getWithToken(path).ok());
+                gateway.operate(back).ok();
+                gateway.signed("/v1/drafts", draft).ok();
+            }
+        }
+    }
+}
