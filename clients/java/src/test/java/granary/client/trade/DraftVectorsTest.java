@@ -25,7 +25,7 @@ class DraftVectorsTest {
 
     private static String summaryOf(String base64) {
         String json = new String(Base64.getDecoder().decode(base64), StandardCharsets.UTF_8);
-        return DraftSummary.of(Draft.read(json, new Verifier(Market.GENESIS, Ed25519.SCHEME)), Set.of())
+        return DraftSummary.of(Draft.read(json, new Verifier(Market.GENESIS.atVersion(2), Ed25519.SCHEME)), Set.of())
                 .text();
     }
 }

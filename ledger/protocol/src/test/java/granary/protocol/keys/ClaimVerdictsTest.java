@@ -123,8 +123,8 @@ class ClaimVerdictsTest {
                 doing(new Operation.Return(0, 1, 1, new PaymentId(1, plain.id(), 0), 0, evidence)),
                 plain.withTicket(new Ticket(plain.hash(), 1, List.of(0L))),
                 plain.withClaim(CLAIM.withCharges(List.of(new Charge(1, 2, 3, new ChargeDay(0, 1))))))) {
-            Authorisation any = Samples.ALONE.authorisations().getFirst();
-            var transaction = Transaction.of(body, Collections.nCopies(body.claim() == null ? 1 : 2, any));
+
+            var transaction = Transaction.of(body, Samples.ALONE.authorisations());
 
             assertThat(batchVerdict(0, BatchBytes.workOf(transaction), transaction))
                     .isEqualTo("malformed");

@@ -94,7 +94,7 @@ class OpeningAccountsTest {
         return new Opening(number, DOLLARS, KEYS, balance);
     }
 
-    /** In a network of two members, which may have two accounts each. */
+    /** In a network of version 2 with two members, which may have two accounts each. */
     private static List<RegisterRecord> records(OpeningAccounts accounts, OpeningAccountsDigest pin) {
         Genesis sample = Samples.GENESIS;
         var genesis = new Genesis(
@@ -108,7 +108,7 @@ class OpeningAccountsTest {
                 List.of(sample.ordering(), sample.storage(), sample.execution()),
                 pin);
         var records = new ArrayList<RegisterRecord>();
-        accounts.forEachRecord(genesis, records::add);
+        accounts.forEachRecord(genesis.atVersion(2), records::add);
         return records;
     }
 }
