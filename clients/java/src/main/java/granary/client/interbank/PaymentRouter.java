@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -50,7 +51,7 @@ public final class PaymentRouter {
     private final ProofBundle proofBundle;
     private final Wallet wallet;
     private final Map<Route, Long> admitted = new HashMap<>();
-    private final Set<RouteKey> lackedByOwners = new HashSet<>();
+    private final Set<RouteKey> lackedByOwners = ConcurrentHashMap.newKeySet();
 
     private record RouteKey(Route route, PublicKey key) {}
 

@@ -30,7 +30,10 @@ public final class SharedSigning {
         return signGroups(genesis, bodies, kindOf, signersOf, 1);
     }
 
-    /** Signs as above, but waits for so many signatures at once. {@code signersOf} still runs on the calling thread. */
+    /**
+     * Signs as above, but waits for so many signatures of one kind at once. Kinds still take turns, so a failure of one
+     * wastes no signature of a later one. {@code signersOf} runs on the calling thread.
+     */
     public static List<Transaction> signGroups(
             Genesis genesis,
             List<TransactionBody> bodies,
@@ -44,29 +47,38 @@ public final class SharedSigning {
                         index -> List.of(bodies.get(index).signers(), kindOf.apply(bodies.get(index))),
                         LinkedHashMap::new,
                         Collectors.toList()));
-        List<Runnable> signings = groups.values().stream()
+        List<List<Integer>> signatures = groups.values().stream()
                 .flatMap(group -> group.stream().gather(Gatherers.windowFixed(Authorisation.MAX_BODIES)))
-                .<Runnable>map(places -> {
-                    List<TransactionBody> some =
-                            places.stream().map(bodies::get).toList();
-                    List<Signer> signers = signersOf.apply(some);
-                    return () -> {
-                        Iterator<Transaction> together =
-                                Transaction.signTogether(genesis, some, signers).iterator();
-                        places.forEach(place -> signed[place] = together.next());
-                    };
-                })
                 .toList();
-        if (Math.min(atOnce, signings.size()) <= 1) {
-            signings.forEach(Runnable::run);
+        Function<List<Integer>, Runnable> prepare = places -> {
+            List<TransactionBody> some = places.stream().map(bodies::get).toList();
+            List<Signer> signers = signersOf.apply(some);
+            return () -> {
+                Iterator<Transaction> together =
+                        Transaction.signTogether(genesis, some, signers).iterator();
+                places.forEach(place -> signed[place] = together.next());
+            };
+        };
+        if (atOnce == 1) {
+            signatures.forEach(places -> prepare.apply(places).run());
         } else {
-            var _ = signings.stream()
-                    .gather(Gatherers.mapConcurrent(atOnce, signing -> {
-                        signing.run();
-                        return signing;
-                    }))
-                    .toList();
+            signatures.stream()
+                    .collect(Collectors.groupingBy(
+                            places -> kindOf.apply(bodies.get(places.getFirst())),
+                            LinkedHashMap::new,
+                            Collectors.mapping(prepare, Collectors.toList())))
+                    .values()
+                    .forEach(ofOneKind -> runTogether(ofOneKind, atOnce));
         }
         return List.of(signed);
+    }
+
+    private static void runTogether(List<Runnable> signings, int atOnce) {
+        var _ = signings.stream()
+                .gather(Gatherers.mapConcurrent(atOnce, signing -> {
+                    signing.run();
+                    return signing;
+                }))
+                .toList();
     }
 }
