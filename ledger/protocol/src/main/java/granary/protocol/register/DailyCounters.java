@@ -21,7 +21,7 @@ public record DailyCounters(RecordKey.OfCounters key, List<Counter> counters) im
     /** A counter is kept for this long after its end, which is as long as any day in any zone that could overlap it. */
     private static final long KEPT_MILLIS = 26 * 3_600_000;
 
-    /** @param endsMillis the latest end among the days of the charges that it has added up */
+    /** A sum of charges, which ends with the latest of their days. */
     public record Counter(long name, long total, long endsMillis) implements Encodable {
         @Override
         public void write(LayoutWriter out) {
