@@ -1307,7 +1307,7 @@ class InterbankIT extends GatewayFixture {
                 south.terminal.dir().resolve("accounts.csv"), "serial,asset,balance\n900000," + north.asset + ",0\n");
         south.terminal
                 .run("account import ~/accounts.csv")
-                .wasBadInput("asset consent give " + north.asset + " --member 41");
+                .wasStoppedInDoubt("asset consent give " + north.asset + " --member 41");
         south.terminal
                 .run("account open --asset %s --draft ~/opening.json", north.asset)
                 .done();

@@ -29,7 +29,7 @@ abstract class LongDrafts {
         draft("swap", 2801, "+10h");
         Files.copy(dir.resolve("swap.json"), dir.resolve("unsigned.json"));
         assertThat(outcome("trade status ~/unsigned.json", ExitCode.UNKNOWN)).isEqualTo("open");
-        granary.run("trade renew ~/swap.json").wasBadInput("it can still run", "trade cancel");
+        granary.run("trade renew ~/swap.json").wasStoppedInDoubt("it can still run", "trade cancel");
         assertThat(granary.offline("trade sign ~/swap.json --yes").err()).contains("Its deadline is");
 
         try (GatewayCaller gateway = GatewayCaller.of(dir)) {
@@ -53,7 +53,7 @@ abstract class LongDrafts {
         try (var network = LocalNetwork.open(dir)) {
             Terminal.ofMember(dir.resolve("bystander"), network, 0)
                     .run("trade cancel %s", dir.resolve("regret.json"))
-                    .wasBadInput("takes the keys of one of its parties");
+                    .wasStoppedInDoubt("takes the keys of one of its parties");
             Terminal.ofMember(dir.resolve("regretful"), network, 2804 % 45)
                     .run("trade cancel %s", dir.resolve("regret.json"))
                     .done();
@@ -89,7 +89,16 @@ abstract class LongDrafts {
                             .ok()
                             .get("draft"));
 
-            outsider.signed("/v1/drafts/cancel", signed).problem("missing-signer");
+            assertThat(outsider.signed("/v1/drafts/cancel", signed)
+                            .problem("missing-signer")
+                            .get("retry")
+                            .asString())
+                    .isEqualTo("look-up");
+            assertThat(gateway.post("/v1/drafts/submit?typo=1", signed)
+                            .problem("bad-request")
+                            .get("retry")
+                            .asString())
+                    .isEqualTo("look-up");
             assertThat(gateway.post("/v1/drafts/outcome", signed)
                             .ok()
                             .get("outcome")
@@ -100,7 +109,11 @@ abstract class LongDrafts {
                             .get("outcome")
                             .asString())
                     .isEqualTo("cancelled");
-            gateway.post("/v1/drafts/submit", signed).problem("cancelled");
+            assertThat(gateway.post("/v1/drafts/submit", signed)
+                            .problem("cancelled")
+                            .get("retry")
+                            .asString())
+                    .isEqualTo("new-key");
         }
     }
 

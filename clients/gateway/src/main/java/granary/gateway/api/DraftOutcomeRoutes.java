@@ -7,13 +7,17 @@ import granary.client.trade.CallOff;
 import granary.client.trade.Draft;
 import granary.client.trade.DraftOutcome;
 import granary.client.trade.DraftSettler;
+import granary.client.trade.TradeException;
 import granary.gateway.access.TokenGrant;
 import granary.gateway.http.ApiCall;
+import granary.gateway.http.ErrorMapper;
 import granary.gateway.http.Json;
 import granary.gateway.http.Problem;
 import granary.gateway.http.RequestAdmission;
 import granary.gateway.http.RequestClass;
+import granary.gateway.http.RetryAdvice;
 import granary.gateway.http.RouteGroup;
+import granary.gateway.http.Unpaid;
 import granary.protocol.crypto.Hash;
 import granary.protocol.register.RecordKey;
 import granary.protocol.register.RecordProof;
@@ -52,10 +56,12 @@ public record DraftOutcomeRoutes(GatewayServices services, Wallet wallet) implem
             case DraftOutcome.CalledOff _ ->
                 throw Problem.CANCELLED
                         .because("a party has called the draft off")
+                        .provenBy(Unpaid.by(outcome))
                         .with("result", json);
             case DraftOutcome.Lapsed _ ->
                 throw Problem.EXPIRED
                         .because("the draft did not run by its deadline")
+                        .provenBy(Unpaid.by(outcome))
                         .with("result", json);
             case DraftOutcome.Open _, DraftOutcome.Unanswered _ -> call.answerUnknown(json);
         }
@@ -74,12 +80,7 @@ public record DraftOutcomeRoutes(GatewayServices services, Wallet wallet) implem
 
     private void cancel(ApiCall call) {
         Draft draft = draftIn(call);
-        TokenGrant grant = call.grant();
-        CallOff callOff = CallOff.of(
-                draft,
-                services.proofBundle(call),
-                wallet,
-                origin -> origin < Origins.ACCOUNT_LIMIT ? grant.covers(origin) : !grant.isLimited());
+        CallOff callOff = callOffOf(call, draft);
         CallOff logged = ledgerMillis -> {
             Transaction signed = callOff.signedAt(ledgerMillis);
             call.logSignatures(List.of(signed.key()));
@@ -95,6 +96,22 @@ public record DraftOutcomeRoutes(GatewayServices services, Wallet wallet) implem
                     .with("result", json);
         } else {
             call.answerUnknown(json);
+        }
+    }
+
+    private CallOff callOffOf(ApiCall call, Draft draft) {
+        TokenGrant grant = call.grant();
+        try {
+            return CallOff.of(
+                    draft,
+                    services.proofBundle(call),
+                    wallet,
+                    origin -> origin < Origins.ACCOUNT_LIMIT ? grant.covers(origin) : !grant.isLimited());
+        } catch (TradeException e) {
+            // Repeating the request will not bring the key, and the draft may still settle.
+            throw e.reason() == TradeException.Reason.MISSING_SIGNER
+                    ? ErrorMapper.foreseen(e).orElseThrow().advising(RetryAdvice.LOOK_UP)
+                    : e;
         }
     }
 

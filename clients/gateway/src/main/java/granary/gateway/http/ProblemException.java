@@ -46,7 +46,7 @@ public final class ProblemException extends RuntimeException {
         return proven;
     }
 
-    ProblemException advising(RetryAdvice retry) {
+    public ProblemException advising(RetryAdvice retry) {
         var advised = new ProblemException(
                 new ProblemType(type.code(), type.status(), retry, type.title()), String.valueOf(getMessage()));
         advised.extensions.setAll(extensions);

@@ -1,6 +1,7 @@
 package granary.gateway.http;
 
 import granary.client.answer.Answer;
+import granary.client.trade.DraftOutcome;
 import granary.protocol.keys.log.KeyUse;
 import java.util.List;
 import java.util.Optional;
@@ -13,8 +14,8 @@ import java.util.regex.Pattern;
 public final class Unpaid {
     private static final Unpaid PROOF = new Unpaid();
 
-    /** These routes take a body, but send nothing to the ledger. */
-    private static final Pattern NEVER_SENDS = Pattern.compile("/v1/(drafts|routes)(/.*)?");
+    /** These routes take a body, but send no payment to the ledger. */
+    private static final Pattern NEVER_SENDS = Pattern.compile("/v1/(drafts(/(explain|sign|outcome))?|routes(/.*)?)");
 
     private Unpaid() {}
 
@@ -27,6 +28,14 @@ public final class Unpaid {
     }
 
     public static Unpaid by(Answer.Expired expired) {
+        return PROOF;
+    }
+
+    /** A draft's ticket is used, or its deadline has passed, and it did not settle. */
+    public static Unpaid by(DraftOutcome ended) {
+        if (!ended.isVoid()) {
+            throw new IllegalArgumentException("the draft has settled, or may yet");
+        }
         return PROOF;
     }
 

@@ -95,10 +95,10 @@ public final class OperationDescriptions {
 
     /** Says what the issuer may do to the asset's holders, which a lender must read. Each sentence follows a space. */
     public static String warning(AssetId asset, IssuerPowers powers) {
-        String consent = " The issuer of %s decides who may open an account in it, and who may be paid.";
-        String freeze =
-                " The issuer of %s may freeze any account in it, for as long as it likes, and no hold can then be paid out of that account or into it.";
-        return (powers.consent() ? consent.formatted(asset) : "") + (powers.freeze() ? freeze.formatted(asset) : "");
+        String consent = " The issuer of " + asset + " decides who may open an account in it, and who may be paid.";
+        String freeze = " The issuer of " + asset
+                + " may freeze any account in it, for as long as it likes, and no hold can then be paid out of that account or into it.";
+        return (powers.consent() ? consent : "") + (powers.freeze() ? freeze : "");
     }
 
     private String warning(AssetId asset) {

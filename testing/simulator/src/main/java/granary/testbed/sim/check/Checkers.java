@@ -6,7 +6,6 @@ import granary.protocol.genesis.Peer;
 import granary.protocol.message.Message;
 import granary.protocol.state.Attestation;
 import granary.protocol.state.Receipt;
-import granary.protocol.verify.Verifier;
 import granary.testbed.model.ModelVersions;
 import granary.testbed.sim.Observer;
 import granary.testbed.sim.SimNode;
@@ -32,7 +31,6 @@ public final class Checkers {
     private final NoticedForks forks;
 
     public Checkers(SimWorld world) {
-        Verifier verifier = world.keys().verifier();
         batches = new DispersedBatches(world);
         world.observe(batches);
         ordering = new OrderingCheckers(world, EnumSet.allOf(OrderingCheckers.Excuse.class));
