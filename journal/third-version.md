@@ -31,5 +31,8 @@ Lists and assets' feeds change no rule, but an executor of 0.4.0 does not know t
 
 - `vectors/trade.csv` is byte for byte that of 0.4.0. The waiting work had rewritten it, so its additions went to `trade-3.csv`, on a network of version 3.
 - `ClaimVerdictsTest` has each new thing malformed in a batch of version 2. `ThirdVersionTest` has the client, the disperser, a void batch that stays void in a replay, and trading through the activation.
+- Twelve chaos runs of version 2 with trading (seeds 500 to 511, small) gave the same hash of their whole trace under this code and under 0.4.0. That covers every message of some 875,000 events. It was a single comparison, before the speed work of 0.5.0, and is no test.
+- `scripts/nemesis/drill --from-0.4` passed on 4/4/4 real processes. Callers paid throughout, while each node of 0.4.0 was killed and came back in this release, one went back, and `amend --protocol-version 3` waited for it.
+  A definition with powers got `inactive-version` before the activation, and settled after it. The audit reached the sealed root. No void batch was sent into that mixed network.
 - The model voids such a batch by a list of its own, `ModelVersions`.
 - One chaos run in ten, from seed 40,000, starts with version 2 and activates version 3 during its storm.

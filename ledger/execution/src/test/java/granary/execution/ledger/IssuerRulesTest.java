@@ -1,6 +1,5 @@
 package granary.execution.ledger;
 
-import static granary.execution.ledger.Fixture.UNIT;
 import static granary.execution.ledger.Market.BANK;
 import static granary.execution.ledger.Market.CASH;
 import static granary.execution.ledger.Market.COOPERATIVE;
@@ -203,7 +202,7 @@ class IssuerRulesTest {
                         freeze(FARMER),
                         thaw(FARMER),
                         new Rekey(FARMER, keys(1, FARMER, 8)),
-                        new DefineAsset(WHEAT, GOODS, FARMER, IssuerPowers.CONSENT));
+                        new DefineAsset(WHEAT, GOODS, FARMER, IssuerPowers.CONSENT_AND_FREEZE));
         market.by(ISSUER).settle(new SetAccountConsent(CASH, FARMER, GIVEN));
         assertThat(market.by(FARMER).run(pay)).isEqualTo(FROZEN_BY_ISSUER);
 
@@ -215,16 +214,18 @@ class IssuerRulesTest {
 
     @Test
     void freezeGivesNoPowerOverAnotherAsset() {
-        HoldId escrow = market.by(FARMER).place(new PlaceHold(FARMER, CUSTOMER, 10, ISSUER, ISSUER, PlaceHold.NEVER));
-        market.by(2).settle(new SetIssuerFreeze(UNIT, ISSUER, true));
+        market.by(FARMER, COOPERATIVE)
+                .settle(new DefineAsset(WHEAT, GOODS, FARMER, IssuerPowers.CONSENT_AND_FREEZE), open(8, WHEAT));
+        HoldId escrow = market.by(2).place(new PlaceHold(2, 3, 10, FARMER, FARMER, PlaceHold.NEVER));
+        market.by(ISSUER).settle(new SetIssuerFreeze(CASH, FARMER, true));
 
-        market.by(ISSUER)
+        market.by(FARMER)
                 .settle(
-                        new Issue(CASH, FARMER, 1),
+                        new Issue(WHEAT, 8, 1),
                         new PostHold(escrow, 1),
                         new ReleaseHold(escrow),
-                        new SetRestricted(CASH, false));
-        assertThat(market.by(ISSUER).run(new SetIssuerFreeze(CASH, ISSUER, false)))
+                        new SetRestricted(WHEAT, false));
+        assertThat(market.by(FARMER).run(new SetIssuerFreeze(WHEAT, FARMER, false)))
                 .isEqualTo(WRONG_ASSET);
     }
 
