@@ -24,6 +24,14 @@ Some files merged without a conflict and were wrong all the same. `FinalizedChai
 | State that outlives an epoch (B2453) | No. The readers and the server of lists are made anew in each epoch |
 | Abandoned requests fill a quota, and its member is blamed (B2331) | No. A list's request lapses after 10 s, and a full quota blames nobody |
 | What a message costs | The three new requests have their bounds and their rows in `SECURITY.md`, and `ExtremeMessagesTest` sends them |
+| An answer says "unpaid" without proof (B2032) | Yes. The gateway took every route under `/v1/drafts` for one that sends nothing, which `submit` and `cancel` made false |
+| Exit code 2 for what another try has paid (B2035) | Yes. `return`, `asset consent`, `asset restrict`, `trade status` and `trade cancel` now end as repeatable commands do |
+| A limited token reads others' records (B2009) | Yes. The proofs of an unused ticket, of a token's counters and of a list of holds could show another customer's record |
+| A token that only sends fills the gateway (B2005) | Yes. A draft's submission and look-ups now take their caller's places |
+| A wrong clock makes drafts that cannot run (B2376, B2545) | Yes. A deadline is now reckoned from the ledger's time |
+| A running reader skips entries after a forced recovery, or keeps a scale (B2541, B2644) | Yes, in all three readers of an asset's feed |
+| One owner's absence wastes the others' signatures (B2377) | Yes. Asking for eight signatures at once undid that fix, as `InterbankIT` showed. Only one route's owner is now asked at a time |
+| A file in another order (B2098) | Yes. That fix notes each position in two bytes, and a file may now have 100,000 payments. Files of over 65,536 take three |
 
 ## Findings that hold without it
 
