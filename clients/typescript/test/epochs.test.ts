@@ -236,7 +236,7 @@ describe('a client', () => {
     await assert.rejects(afterHandover(9n), /ruled out entry 1/);
   });
 
-  test("follows an asset into a new epoch only if every block that it has passed stands", async () => {
+  test('follows an asset into a new epoch only if every block that it has passed stands', async () => {
     const kept = knowing('first').epoch.opening.height;
     const afterHandover = async (nextCursor: string) => {
       const client = clientAtFloor('');
