@@ -453,7 +453,7 @@ Each file says how its bug showed, what caused it, how it was fixed, what that c
 | [B2214](B2214-routed-bulk-of-many-payers.md) | A routed bulk from thousands of payers never paid, and blocked its route | fixed |
 | [B2215](B2215-a-refused-payment-used-up-a-route.md) | One debtor's unfunded payment had another's rejected as ED05 | fixed |
 | [B2216](B2216-feeds-ended-in-a-halt.md) | Feeds ended in a halt | fixed |
-| [B2217](B2217-a-held-try-pays-after-corrected.md) | A held try can still pay after `corrected` | open |
+| [B2217](B2217-a-held-try-pays-after-corrected.md) | A held try could still pay after `corrected` | fixed |
 | [B2218](B2218-an-owners-replica-lacks-one-route.md) | An owner's replica that lacked one route ended a begun bulk's transfers | fixed |
 | [B2219](B2219-a-routed-file-is-not-sent-in-lots.md) | A routed `pain.001` of very many payers was not sent in lots | fixed |
 | [B2220](B2220-a-fast-clock-fills-the-send-window.md) | With a fast clock, early transactions filled a gateway's send window | fixed |
@@ -594,6 +594,9 @@ Each file says how its bug showed, what caused it, how it was fixed, what that c
 | [B2646](B2646-a-label-named-the-retired-key.md) | After `charter rekey --hsm`, the label `member` names the retired key | fixed |
 | [B2647](B2647-a-losing-follower-exited-in-a-restore.md) | A follower that had lost every race exited during a restore | fixed |
 | [B2648](B2648-an-unsupported-curve-was-called-a-wrong-key.md) | A TLS key on an unsupported curve was called another certificate's | fixed |
+| [B2703](B2703-a-bulk-with-an-unknown-payee-was-paid.md) | A bulk with a payee that does not exist paid its other rows | fixed |
+| [B2711](B2711-a-mistyped-option-may-have-paid.md) | `pay` with a mistyped option said that it may have paid | fixed |
+| [B2730](B2730-a-chicago-evening-was-booked-next-day.md) | A `camt.053` booked a Chicago evening on the next day | fixed |
 
 ## What the fixes cost together
 

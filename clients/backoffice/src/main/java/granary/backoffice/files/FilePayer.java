@@ -56,7 +56,6 @@ public record FilePayer(
 
     /** Opens the file unless that has been done, and decides whatever of it is undecided. */
     public StatusReport pay(PaymentInitiation file) {
-        mandate.requireInForce();
         debtorsOf(file.transfers()).forEach(mandate::requireDebtor);
         var counted = new HashSet<CreditTransfer>();
         KeyView view = log.keys().view(timeLeft);

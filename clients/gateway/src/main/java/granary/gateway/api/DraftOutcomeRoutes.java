@@ -137,6 +137,7 @@ public record DraftOutcomeRoutes(GatewayServices services, Wallet wallet) implem
 
             @Override
             public CompletableFuture<Answer> submit(Transaction transaction, Duration timeout) {
+                call.beginSending();
                 return services.outcomes()
                         .charge(
                                 call,

@@ -95,6 +95,7 @@ public record PaymentFileRoutes(
         @Override
         public void requireInForce() {
             call.requireStillAdmitted();
+            call.beginSending();
         }
 
         @Override
@@ -115,6 +116,7 @@ public record PaymentFileRoutes(
 
     private void pay(ApiCall call) {
         PaymentInitiation file = read(call);
+        call.requireStillAdmitted();
         StatusReport report = new FilePayer(
                         log,
                         services.client(),

@@ -27,6 +27,7 @@ public enum Problem {
     UNKNOWN_HOLD(422, RetryAdvice.CORRECTED, "The request names a hold that is not on file"),
     UNKNOWN_PAYMENT(422, RetryAdvice.CORRECTED, "The account was paid by no such entry"),
     WRONG_ASSET(422, RetryAdvice.CORRECTED, "An account holds another asset than the one named"),
+    ACCOUNT_CLOSED(422, RetryAdvice.CORRECTED, "A bulk names an account that is closed"),
     NO_ROUTE(422, RetryAdvice.CORRECTED, "No route can carry the payment into the payee's bank now"),
     INACTIVE_VERSION(
             422, RetryAdvice.CORRECTED, "It needs a version of the protocol that the members have not activated"),

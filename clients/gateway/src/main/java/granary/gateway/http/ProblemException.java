@@ -42,6 +42,10 @@ public final class ProblemException extends RuntimeException {
         return this;
     }
 
+    boolean hasResult() {
+        return extensions.has("result");
+    }
+
     boolean isProven() {
         return proven;
     }

@@ -7,7 +7,7 @@ import granary.cli.terminal.ExitCode;
 import granary.client.answer.Answer;
 import granary.client.trade.DraftOutcome;
 
-/** How a {@link RepeatableCommand} ends. No ending says that nothing was sent, and none says "refused" without the ledger's answer. */
+/** How a {@link RepeatableCommand} ends. No ending says that no try was sent, and none says "refused" without the ledger's answer. */
 public final class Ending {
     public static final Ending DONE = new Ending(ExitCode.DONE);
     public static final Ending UNKNOWN = new Ending(ExitCode.UNKNOWN);

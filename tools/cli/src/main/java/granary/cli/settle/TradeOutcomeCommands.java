@@ -40,6 +40,11 @@ final class TradeOutcomeCommands {
         TimeoutOption timeout;
 
         @Override
+        public boolean neverSends() {
+            return true;
+        }
+
+        @Override
         public Ending call() {
             try (LedgerAccess ledger = LedgerAccess.open(common.dir());
                     var session = new ClientSession(ledger, ledger.defaultMember())) {
