@@ -12,6 +12,7 @@ import granary.protocol.crypto.Signer;
 import granary.protocol.genesis.MemberId;
 import granary.protocol.message.ClientMessage.Submit;
 import granary.protocol.message.StorageMessage.Store;
+import granary.protocol.state.Entry;
 import granary.protocol.transaction.AssetId;
 import granary.protocol.transaction.Goods;
 import granary.protocol.transaction.IssuerPowers;
@@ -30,6 +31,7 @@ import granary.testbed.sim.ledger.TradeWorkload;
 import granary.testbed.sim.ledger.Workload;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** A ledger of version 2 has nothing of version 3 until a charter activates that. The checkers compare every root with the model's. */
@@ -72,7 +74,7 @@ class ThirdVersionTest {
         careless.send(
                 ledger.disperser(0).id(),
                 new Submit(List.of(
-                        definitionWithPowers().bytes(), ledger.transfer(0, 1, 7).bytes())));
+                        definitionWithPowers().bytes(), ledger.transfer(0, 9, 7).bytes())));
         world.runFor(1500);
 
         assertThat(ledger.execution())
@@ -82,15 +84,15 @@ class ThirdVersionTest {
 
     @Test
     void aBatchWithItIsVoidAndStaysSoInAReplayAfterTheActivation() {
-        disperseAsMember(1, ledger.transfer(0, 1, 7), definitionWithPowers());
+        disperseAsMember(1, ledger.transfer(0, 9, 7), definitionWithPowers());
         assertThat(ledger.execution()).allMatch(executor -> executor.monitor().metric("void_batches") == 1);
 
         activate();
         replayFromGenesis(ledger);
-        assertThat(ledger.balance(1)).isEqualTo(TestGenesis.OPENING_BALANCE);
+        assertThat(ledger.balance(9)).isEqualTo(TestGenesis.OPENING_BALANCE);
 
-        disperseAsMember(2, ledger.transfer(0, 1, 7), definitionWithPowers());
-        assertThat(ledger.balance(1)).isEqualTo(TestGenesis.OPENING_BALANCE + 7);
+        disperseAsMember(2, ledger.transfer(0, 9, 7), definitionWithPowers());
+        assertThat(ledger.balance(9)).isEqualTo(TestGenesis.OPENING_BALANCE + 7);
     }
 
     @Test
@@ -99,16 +101,26 @@ class ThirdVersionTest {
         new TradeWorkload(ledger, workload).start(30);
         new ReturnWorkload(ledger, workload).start(100);
         world.runFor(4000);
-        assertThat(workload.tally())
-                .containsKey("entry:hold")
-                .doesNotContainKeys("entry:return", "entry:issuer-freeze");
+        assertThat(workload.tally()).containsKey("invalid");
+        assertThat(kindsOfEntries())
+                .contains(Entry.Kind.HOLD)
+                .doesNotContain(Entry.Kind.RETURN, Entry.Kind.ISSUER_FREEZE);
 
         activate();
         world.runFor(6000);
         workload.finish();
 
-        assertThat(workload.tally()).containsKeys("entry:return", "entry:issuer-freeze");
+        assertThat(kindsOfEntries()).contains(Entry.Kind.RETURN, Entry.Kind.ISSUER_FREEZE);
         replayFromGenesis(ledger);
+    }
+
+    private List<Entry.Kind> kindsOfEntries() {
+        return IntStream.range(0, TestGenesis.MEMBERS)
+                .boxed()
+                .flatMap(member -> ledger.checkers().model().records().entriesOfMember(member).stream())
+                .map(Entry::kind)
+                .distinct()
+                .toList();
     }
 
     private void activate() {
