@@ -158,11 +158,16 @@ public final class ChaosRun {
     }
 
     public RunReport run() {
+        return run(true);
+    }
+
+    /** A fork takes the place of a seed's {@link RestoreStorm} by a draw that follows the whole storm, so any change to the ledger can move it. */
+    RunReport run(boolean mayEndInAFork) {
         Throwable failure = null;
         try {
             rage();
             long savedHeight = recover(breakForGood());
-            if (world.random().nextInt(3) == 0) {
+            if (world.random().nextInt(3) == 0 && mayEndInAFork) {
                 revivals.forEach(Runnable::run);
                 new ForkStorm(chaos, savedHeight, this::saveOneMore).run();
             } else if (seed >= FIRST_SEED_WITH_RESTORE_STORMS && seed % 7 < 2) {

@@ -13,7 +13,7 @@ class RestoreStormTest {
     void smallLedgersKeepEveryPromiseWhenBackupsFromARecoveryAreRestored() {
         long first = ChaosRun.FIRST_SEED_WITH_RESTORE_STORMS;
         SeedSweep.Summary summary = SeedSweep.of(
-                0, 4, 2, run -> new ChaosRun(first + 7 * run + run % 2, SizeDistribution.SMALL).run(), _ -> {});
+                0, 4, 2, run -> new ChaosRun(first + 7 * run + run % 2, SizeDistribution.SMALL).run(false), _ -> {});
 
         assertThat(summary.failures()).map(RunReport::describe).isEmpty();
         assertThat(summary.fired()).containsKeys("backup-from-a-recovery", "fork-below-the-base");
