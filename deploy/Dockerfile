@@ -1,6 +1,6 @@
 # One image for a network's nodes and gateways. It holds no secret. docs/containers.md says more.
 # Build it from an unpacked release, and the ceremony's public files:
-#   docker build --tag granary:0.3.0 --file /opt/granary/deploy/Dockerfile --build-context network=public /opt/granary/
+#   docker build --tag granary:local --file /opt/granary/deploy/Dockerfile --build-context network=public /opt/granary/
 FROM debian:12-slim
 COPY . /opt/granary/
 # The opening accounts can be larger than a Kubernetes secret may be.

@@ -57,7 +57,7 @@ spec:
             matchLabels: {app: gateway}
       containers:
         - name: gateway
-          image: granary:0.3.0
+          image: granary:local
           securityContext:
             readOnlyRootFilesystem: true
             allowPrivilegeEscalation: false

@@ -30,7 +30,7 @@ spec:
     seccompProfile: {type: RuntimeDefault}
   containers:
     - name: import
-      image: granary:0.3.0
+      image: granary:local
       securityContext:
         readOnlyRootFilesystem: true
         allowPrivilegeEscalation: false

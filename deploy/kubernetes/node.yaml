@@ -47,7 +47,7 @@ spec:
         seccompProfile: {type: RuntimeDefault}
       containers:
         - name: node
-          image: granary:0.3.0
+          image: granary:local
           securityContext:
             readOnlyRootFilesystem: true
             allowPrivilegeEscalation: false
