@@ -125,6 +125,17 @@ class GatewayTokensIT extends GatewayFixture {
     }
 
     @Test
+    void aTokenForCertainAccountsGetsNoProofThatShowsOtherTokensTotals() {
+        GatewayCaller till = callerWith("till --may pay --accounts 84 --daily UNIT@0=5 --zone UTC");
+        till.signed(TRANSFERS, transfer(84, 85, "2")).ok();
+
+        JsonNode today = till.getWithToken("/v1/token").ok().at("/daily/0");
+
+        assertThat(today.get("left").asString()).isEqualTo("3");
+        assertThat(today.has("proof")).isFalse();
+    }
+
+    @Test
     void aDailyLimitCountsEveryWayToMoveValueOnceAndNoRefusal() {
         long holder = issue("NOK@44", 2, 44, "100.00");
         GatewayCaller desk =
