@@ -23,7 +23,7 @@ Some files merged without a conflict and were wrong all the same. `FinalizedChai
 | Retired keys in a rule | No. A return counts only the executors of its block's epoch |
 | State that outlives an epoch (B2453) | No. The readers and the server of lists are made anew in each epoch |
 | Abandoned requests fill a quota, and its member is blamed (B2331) | No. A list's request lapses after 10 s, and a full quota blames nobody |
-| What a message costs | The three new requests have their bounds and their rows in `SECURITY.md`, and `ExtremeMessagesTest` sends them |
+| What a message costs | The three new requests have their bounds and their rows in `SECURITY.md`, and `ExtremeMessagesTest`, which came later and lacked them, now sends them |
 | An answer says "unpaid" without proof (B2032) | Yes. The gateway took every route under `/v1/drafts` for one that sends nothing, which `submit` and `cancel` made false |
 | Exit code 2 for what another try has paid (B2035) | Yes. `return`, `asset consent`, `asset restrict`, `trade status` and `trade cancel` now end as repeatable commands do |
 | A limited token reads others' records (B2009) | Yes. The proofs of an unused ticket, of a token's counters and of a list of holds could show another customer's record |

@@ -1,5 +1,6 @@
 package granary.testbed.fuzz;
 
+import granary.client.ClientMachine;
 import granary.client.answer.Answer;
 import granary.client.file.ReceiptFile;
 import granary.protocol.chain.Block;
@@ -22,6 +23,8 @@ import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
 import granary.protocol.genesis.Signed;
 import granary.protocol.keys.KeyLog;
+import granary.protocol.list.ListQuery;
+import granary.protocol.list.Selection;
 import granary.protocol.message.ChainMessage;
 import granary.protocol.message.ChunkQuery;
 import granary.protocol.message.ClientMessage;
@@ -43,11 +46,13 @@ import granary.protocol.state.Absence;
 import granary.protocol.state.Displacement;
 import granary.protocol.state.RefusalPage;
 import granary.protocol.state.RefusalQuery;
+import granary.protocol.statement.EntryPlace;
 import granary.protocol.transaction.Transaction;
 import granary.protocol.verify.Verifier;
 import granary.testbed.sim.NetworkSize;
 import granary.testbed.sim.Observer;
 import granary.testbed.sim.SimAmendment;
+import granary.testbed.sim.SimClient;
 import granary.testbed.sim.SimNetwork;
 import granary.testbed.sim.SimNode;
 import granary.testbed.sim.SimProcess;
@@ -97,6 +102,7 @@ final class Recording implements Observer {
         addWhatTheRunLacks();
         addRarerKinds(saved);
         addChangeOfEpoch();
+        readLists();
     }
 
     @Override
@@ -126,6 +132,22 @@ final class Recording implements Observer {
         client.keyLog(new RecordKey.OfKeyLog(0, KeyLog.REQUESTS), 0, 0, timeout, _ -> {});
         client.account(0, timeout, _ -> {});
         ledger.world().runFor(3000);
+    }
+
+    private void readLists() {
+        TestGenesis keys = ledger.world().keys();
+        SimClient<ClientMachine> reader =
+                ledger.world().startClient(1, host -> new ClientMachine(verifier, 1, keys.memberSigner(1), host));
+        long timeout = Simulation.TIMEOUT_MILLIS;
+        reader.run(() -> {
+            Stream.of(
+                            new Selection.AccountsOf(0),
+                            new Selection.HoldersOf(TestGenesis.ASSET),
+                            Selection.HoldsOf.onSide(0, "both"))
+                    .forEach(list -> reader.machine().list(new ListQuery(list, list.start(), 4, 0), timeout, _ -> {}));
+            reader.machine().assetFeed(TestGenesis.ASSET, EntryPlace.FIRST, 0, timeout, _ -> {});
+        });
+        ledger.world().runFor(1000);
     }
 
     private <M extends Message> M last(Class<M> kind) {

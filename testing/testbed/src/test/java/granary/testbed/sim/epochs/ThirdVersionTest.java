@@ -108,6 +108,8 @@ class ThirdVersionTest {
 
         activate();
         world.runFor(6000);
+        // Some ids are ahead of their time, or can only expire.
+        world.allowWaitsOf(2 * world.genesis().timing().idWindowMillis());
         workload.finish();
 
         assertThat(kindsOfEntries()).contains(Entry.Kind.RETURN, Entry.Kind.ISSUER_FREEZE);
