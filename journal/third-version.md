@@ -34,5 +34,6 @@ Lists and assets' feeds change no rule, but an executor of 0.4.0 does not know t
 - Twelve chaos runs of version 2 with trading (seeds 500 to 511, small) gave the same hash of their whole trace under this code and under 0.4.0. That covers every message of some 875,000 events. It was a single comparison, before the speed work of 0.5.0, and is no test.
 - `scripts/nemesis/drill --from-0.4` passed on 4/4/4 real processes. Callers paid throughout, while each node of 0.4.0 was killed and came back in this release, one went back, and `amend --protocol-version 3` waited for it.
   A definition with powers got `inactive-version` before the activation, and settled after it. The audit reached the sealed root. No void batch was sent into that mixed network.
+- Ledgers made by `9fc37213`, `936464d3` and 0.4.0, with assets, holds, refusals, keys and paid files, opened whole under this code, and their audits reached the sealed roots.
 - The model voids such a batch by a list of its own, `ModelVersions`.
 - One chaos run in ten, from seed 40,000, starts with version 2 and activates version 3 during its storm.
