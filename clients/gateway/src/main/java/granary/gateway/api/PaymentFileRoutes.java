@@ -7,7 +7,6 @@ import granary.backoffice.files.FilePayer;
 import granary.backoffice.files.KeyState;
 import granary.backoffice.files.Mandate;
 import granary.backoffice.files.MessageState;
-import granary.backoffice.iso20022.CreditTransfer;
 import granary.backoffice.iso20022.IbanTable;
 import granary.backoffice.iso20022.Pain001;
 import granary.backoffice.iso20022.Pain002;
@@ -16,14 +15,18 @@ import granary.backoffice.iso20022.StatusReport;
 import granary.client.answer.Answer;
 import granary.client.interbank.RouteFile;
 import granary.client.sign.Wallet;
+import granary.gateway.access.DailyLimits;
 import granary.gateway.access.SpendingTotal;
 import granary.gateway.http.ApiCall;
+import granary.gateway.http.Json;
 import granary.gateway.http.MemoryCosts;
 import granary.gateway.http.Problem;
 import granary.gateway.http.RequestAdmission;
 import granary.gateway.http.RequestClass;
 import granary.gateway.http.RouteGroup;
+import granary.protocol.keys.Charge;
 import granary.protocol.transaction.AssetId;
+import granary.protocol.transaction.TransactionId;
 import granary.protocol.transaction.TransactionKey;
 import io.javalin.config.RoutesConfig;
 import java.math.BigDecimal;
@@ -32,9 +35,11 @@ import java.time.Clock;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * The HTTP routes that pay an ISO 20022 {@code pain.001} file and answer with a {@code pain.002}, and that look up or
@@ -46,9 +51,9 @@ public record PaymentFileRoutes(
     private static final String MESSAGE = "/v1/payment-files/<message_id>";
     private static final String PAYMENT = "/v1/accounts/{number}/end-to-end-ids/<end_to_end_id>";
 
-    private record TokenMandate(ApiCall call, SpendingTotal spending) implements Mandate {
-        TokenMandate(ApiCall call) {
-            this(call, new SpendingTotal(call.grant()));
+    private record TokenMandate(ApiCall call, DailyLimits dailyLimits, SpendingTotal spending) implements Mandate {
+        TokenMandate(ApiCall call, DailyLimits dailyLimits) {
+            this(call, dailyLimits, new SpendingTotal(call.grant()));
         }
 
         @Override
@@ -67,8 +72,13 @@ public record PaymentFileRoutes(
         }
 
         @Override
+        public List<Charge> chargesFor(AssetId asset, BigDecimal amount, TransactionId id) {
+            return dailyLimits.chargesFor(Map.of(asset, amount), id);
+        }
+
+        @Override
         public void makeRoomFor(int payments) {
-            call.share().hold(MemoryCosts.ofPayments(payments, 0));
+            call.share().hold(MemoryCosts.ofDeciding(payments));
         }
 
         @Override
@@ -105,18 +115,15 @@ public record PaymentFileRoutes(
     }
 
     private void pay(ApiCall call) {
-        PaymentInitiation file = Pain001.read(call.xmlBody());
+        PaymentInitiation file = read(call);
         call.requireStillAdmitted();
-        long debtors =
-                file.transfers().stream().map(CreditTransfer::debtor).distinct().count();
-        call.share().hold(MemoryCosts.ofPayments(file.transfers().size(), debtors));
         StatusReport report = new FilePayer(
                         log,
                         services.client(),
                         wallet,
                         ibans.get(),
                         routeFile.read(),
-                        new TokenMandate(call),
+                        new TokenMandate(call, services.dailyLimits(call)),
                         Clock.system(ZoneId.systemDefault()),
                         call::timeLeft)
                 .pay(file);
@@ -124,6 +131,16 @@ public record PaymentFileRoutes(
             call.markUnknown();
         }
         call.streamXml(Pain002.of(report, System.currentTimeMillis()));
+    }
+
+    private static PaymentInitiation read(ApiCall call) {
+        var kept = new AtomicReference<>(new Pain001.Size(0, 0, 0, 0));
+        PaymentInitiation file = call.streamedBody(xml -> Pain001.read(xml, size -> {
+            kept.set(size);
+            call.share().hold(MemoryCosts.ofReadingFile(size));
+        }));
+        call.share().hold(MemoryCosts.ofPayingFile(Objects.requireNonNull(kept.get())));
+        return file;
     }
 
     private void message(ApiCall call) {
@@ -147,11 +164,13 @@ public record PaymentFileRoutes(
     }
 
     private FileEnquiry enquiry(ApiCall call) {
-        return new FileEnquiry(log, ibans.get(), new TokenMandate(call), call::timeLeft);
+        return new FileEnquiry(log, ibans.get(), new TokenMandate(call, services.dailyLimits(call)), call::timeLeft);
     }
 
     private static JsonNode tree(Map<String, Object> found) {
-        return JsonMapper.shared().valueToTree(found);
+        ObjectNode json = Json.object();
+        found.forEach(json::putPOJO);
+        return json;
     }
 
     private static void answerIfUsed(ApiCall call, KeyState state, JsonNode found, String otherwise) {

@@ -13,6 +13,7 @@ import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.GenesisFile;
 import granary.protocol.register.Account;
 import granary.protocol.register.Asset;
+import granary.protocol.register.AssetConsents;
 import granary.protocol.register.Hold;
 import granary.protocol.register.LeafRange;
 import granary.protocol.register.MemberBook;
@@ -25,6 +26,7 @@ import granary.protocol.transaction.AccountStatus;
 import granary.protocol.transaction.AssetId;
 import granary.protocol.transaction.Goods;
 import granary.protocol.transaction.HoldId;
+import granary.protocol.transaction.IssuerPowers;
 import granary.protocol.transaction.Keyring;
 import granary.protocol.transaction.Operation;
 import granary.protocol.transaction.TransactionId;
@@ -36,30 +38,19 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
 
 /** A few accounts, assets and holds, for code that takes proofs as verified. Their seal is real, but is not of them. */
 final class Market {
     private static final Path VECTORS = Path.of("../../docs/vectors");
-    static final Genesis GENESIS = GenesisFile.read(VECTORS.resolve("genesis.json"));
+    static final Genesis GENESIS = GenesisFile.read(VECTORS.resolve("genesis-3.json"));
     static final TransactionId ID = TransactionId.at(1_800_000_000_000L, new SplittableRandom(1));
     static final AssetId UNIT = new AssetId(0, "UNIT");
     static final AssetId USD = new AssetId(0, "USD");
     static final AssetId WHEAT = new AssetId(0, "WHEAT");
     static final HoldId LIEN = new HoldId(1003, ID, 7);
-    static final Wallet EMPTY = new Wallet() {
-        @Override
-        public Optional<Signer> signer(long account, PublicKey key) {
-            return Optional.empty();
-        }
-
-        @Override
-        public Optional<Signer> memberKey(int member) {
-            return Optional.empty();
-        }
-    };
+    static final Wallet EMPTY = Wallet.EMPTY;
 
     private static final Seal SEAL = anySeal();
     private static final List<RegisterRecord> RECORDS = List.of(
@@ -70,7 +61,13 @@ final class Market {
             account(1004, WHEAT, AccountStatus.FROZEN, keys(1, "mill")),
             new MemberBook(0, 0, 5, 1, 1004),
             new Asset(UNIT, new Goods.Currency("units", 0), 1000, BigInteger.ZERO),
-            new Asset(USD, new Goods.Currency("dollars", 2), 1000, BigInteger.ZERO),
+            new Asset(
+                    USD,
+                    new Goods.Currency("dollars", 2),
+                    1000,
+                    BigInteger.ZERO,
+                    IssuerPowers.FREEZE,
+                    AssetConsents.OPEN),
             new Asset(WHEAT, new Goods.Grain("wheat", "HRW 2", 2027, "bushels", 3), 1000, BigInteger.ZERO),
             new Hold(
                     LIEN,
@@ -83,7 +80,11 @@ final class Market {
     private Market() {}
 
     static ProofBundle proofBundle() {
-        return new ProofBundle(GENESIS, key -> {
+        return proofBundle(GENESIS);
+    }
+
+    static ProofBundle proofBundle(Genesis genesis) {
+        return new ProofBundle(genesis, key -> {
             RegisterRecord record = RECORDS.stream()
                     .filter(each -> each.key().equals(key))
                     .findFirst()

@@ -23,7 +23,15 @@ import granary.protocol.codec.LayoutReader;
 import granary.protocol.codec.LayoutWriter;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.crypto.Hash;
+import granary.protocol.transaction.AssetId;
 import granary.protocol.transaction.Authorisation;
+import granary.protocol.transaction.Consent;
+import granary.protocol.transaction.Goods;
+import granary.protocol.transaction.IssuerPowers;
+import granary.protocol.transaction.Operation;
+import granary.protocol.transaction.PaymentEvidence;
+import granary.protocol.transaction.PaymentId;
+import granary.protocol.transaction.Ticket;
 import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionBody;
 import granary.protocol.verify.Fault;
@@ -96,6 +104,50 @@ class ClaimVerdictsTest {
         assertThat(batchVerdict(0, 4, Samples.ALONE, CLAIMED, NOTE)).isEqualTo("ok");
     }
 
+    /** The samples' ledger runs version 2. Release 0.4 could not parse these bytes. */
+    @Test
+    void allThatVersionThreeAddsIsMalformedInABatchOfVersionTwo() {
+        var dollars = new AssetId(0, "USD");
+        var goods = new Goods.Currency("dollar", 2);
+        TransactionBody plain = doing(new Operation.DefineAsset(dollars, goods, 0));
+        var evidence = new PaymentEvidence(Bytes.EMPTY, Bytes.EMPTY, List.of());
+        assertThat(batchVerdict(0, 1, Transaction.signAlone(GENESIS, plain, Samples.payer(0))))
+                .isEqualTo("ok");
+
+        for (TransactionBody body : List.of(
+                doing(new Operation.DefineAsset(dollars, goods, 0, IssuerPowers.FREEZE)),
+                doing(new Operation.SetRestricted(dollars, false)),
+                doing(new Operation.SetMemberConsent(dollars, 1, Consent.GIVEN)),
+                doing(new Operation.SetAccountConsent(dollars, 1, Consent.GIVEN)),
+                doing(new Operation.SetIssuerFreeze(dollars, 1, true)),
+                doing(new Operation.Return(0, 1, 1, new PaymentId(1, plain.id(), 0), 0, evidence)),
+                plain.withTicket(new Ticket(plain.hash(), 1, List.of(0L))),
+                plain.withClaim(CLAIM.withCharges(List.of(new Charge(1, 2, 3, new ChargeDay(0, 1))))))) {
+
+            var transaction = Transaction.of(body, Samples.ALONE.authorisations());
+
+            assertThat(batchVerdict(0, BatchBytes.workOf(transaction), transaction))
+                    .isEqualTo("malformed");
+            assertThat(batchVerdict(BatchHeader.NO_EPOCH, BatchBytes.workOf(transaction), transaction))
+                    .isEqualTo("malformed");
+            assertThat(describe(VERIFIER.batches()
+                            .transactions(List.of(transaction.bytes()))
+                            .getFirst()))
+                    .isEqualTo("inactive-version");
+        }
+    }
+
+    private static TransactionBody doing(Operation operation) {
+        TransactionBody like = Samples.ALONE.body();
+        return new TransactionBody(
+                like.networkTag(),
+                like.id(),
+                0,
+                List.of(Samples.payer(0).publicKey()),
+                List.of(operation),
+                Bytes.EMPTY);
+    }
+
     @Test
     void aHeaderHasOneEncodingAndNoNegativeEpoch() {
         BatchHeader old = Samples.HEADER.header();
@@ -140,6 +192,19 @@ class ClaimVerdictsTest {
         assertThatThrownBy(() -> with(List.of(key, new PaymentKey(1, 3), key), 0))
                 .hasMessageContaining("twice");
         assertThatThrownBy(() -> with(List.of(key), 97)).hasMessageContaining("96 bytes");
+    }
+
+    @Test
+    void aClaimHasAtMostEightChargesWhichCostOnlyTheirOwnBytes() {
+        var charge = new Charge(1, 2, 3, new ChargeDay(0, 1));
+        Claim most = claim(8).withCharges(Collections.nCopies(8, charge));
+
+        assertThat(LayoutReader.decode(most.encode(), Claim::read)).isEqualTo(most);
+        assertThat(most.encode()).hasSize(claim(8).encode().length + 8 * 40);
+        assertThatThrownBy(() -> CLAIM.withCharges(Collections.nCopies(9, charge)))
+                .hasMessageContaining("8 charges");
+        assertThatThrownBy(() -> new Charge(1, 2, -1, charge.day())).isInstanceOf(MalformedException.class);
+        assertThatThrownBy(() -> new ChargeDay(5, 5)).isInstanceOf(MalformedException.class);
     }
 
     private static Claim with(List<PaymentKey> keys, int detailBytes) {

@@ -18,10 +18,13 @@ import granary.protocol.genesis.GenesisFile;
 import granary.protocol.register.Account;
 import granary.protocol.register.Asset;
 import granary.protocol.register.Catalogue;
+import granary.protocol.register.DailyCounters;
 import granary.protocol.register.Hold;
 import granary.protocol.register.KeyLogHead;
 import granary.protocol.register.MemberBook;
 import granary.protocol.register.OpeningAccounts;
+import granary.protocol.register.ReturnedPayment;
+import granary.protocol.register.TicketUse;
 import granary.protocol.transaction.AssetId;
 import granary.protocol.transaction.Authorisation;
 import granary.protocol.transaction.HoldId;
@@ -46,7 +49,7 @@ final class Trades {
     /** Tests run in their module's folder, and the script in the project's. */
     private static final Path VECTORS = Path.of(Files.isDirectory(Path.of("docs")) ? "." : "../..", "docs", "vectors");
 
-    private static final Genesis GENESIS = GenesisFile.read(VECTORS.resolve("genesis.json"));
+    private static final Genesis GENESIS = GenesisFile.read(VECTORS.resolve("genesis-3.json"));
     private static final OpeningAccounts OPENING = new OpeningAccounts(
             Bytes.wrap(vectors("layouts.csv", "opening-accounts,").getFirst()));
     private static final Authorisation UNSIGNED =
@@ -66,7 +69,7 @@ final class Trades {
 
     /** One of every layout of the register, its proofs, feeds and statements. */
     static Stream<byte[]> layouts() {
-        return Stream.of("trade.csv", "statements.csv").flatMap(file -> vectors(file, "").stream());
+        return Stream.of("trade-3.csv", "statements.csv").flatMap(file -> vectors(file, "").stream());
     }
 
     private static void parse(String text) {
@@ -80,7 +83,7 @@ final class Trades {
 
     private static List<byte[]> story() {
         var bodies = new LayoutWriter();
-        vectors("trade.csv", "transaction,")
+        vectors("trade-3.csv", "transaction,")
                 .forEach(
                         bytes -> bodies.put(Transaction.parse(Bytes.wrap(bytes)).body()));
         return List.of(bodies.toArray());
@@ -129,7 +132,13 @@ final class Trades {
                     surplus.merge(
                             account.asset(), BigInteger.valueOf(account.balance() + account.held()), BigInteger::add);
                 case Asset asset -> surplus.merge(asset.id(), asset.issued().negate(), BigInteger::add);
-                case Hold _, MemberBook _, Catalogue _, KeyLogHead _ -> {}
+                case Hold _,
+                        MemberBook _,
+                        Catalogue _,
+                        DailyCounters _,
+                        KeyLogHead _,
+                        TicketUse _,
+                        ReturnedPayment _ -> {}
             }
         });
         assertThat(surplus.values()).containsOnly(BigInteger.ZERO);

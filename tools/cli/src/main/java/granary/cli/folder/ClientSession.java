@@ -10,8 +10,8 @@ import granary.client.keys.PaymentKeys;
 import granary.client.trade.ProofBundle;
 import granary.client.trade.TradeException;
 import granary.member.ceremony.MemberFolder;
-import granary.protocol.codec.MalformedException;
 import granary.protocol.genesis.Epoch;
+import granary.protocol.genesis.InactiveVersionException;
 import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.ProtocolVersions;
@@ -20,6 +20,8 @@ import granary.protocol.membership.Directory;
 import granary.protocol.register.LeafRange;
 import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionKey;
+import granary.protocol.verify.Fault;
+import granary.protocol.verify.Rejected;
 import granary.protocol.verify.Verifier;
 import granary.runtime.ClientRuntime;
 import granary.runtime.DirectorySource;
@@ -100,13 +102,11 @@ public final class ClientSession implements AutoCloseable {
     /** Checks the transaction's bytes and the member's key, which is all that could stop it from being sent. */
     public void prepareToSend(Transaction transaction) {
         MemberFolder.requireMember(member);
-        try {
-            verifier.batches()
-                    .transactions(List.of(transaction.bytes()))
-                    .getFirst()
-                    .orThrow();
-        } catch (MalformedException e) {
-            throw new SetupException(e.getMessage() + ", so it cannot be sent", e);
+        // This folder may not have heard of an activation yet, so the client judges the version.
+        if (verifier.batches().transactions(List.of(transaction.bytes())).getFirst()
+                        instanceof Rejected<Transaction>(Fault fault)
+                && fault != Fault.INACTIVE_VERSION) {
+            throw new SetupException(fault.explanation() + ", so it cannot be sent");
         }
         var _ = firstToAsk();
     }
@@ -193,7 +193,15 @@ public final class ClientSession implements AutoCloseable {
                 ledger.genesis(),
                 () -> presentEpoch(deadline),
                 key -> proven(deadline, (client, left) -> client.record(key, left))
-                        .proof());
+                        .proof(),
+                (account, sequence) -> {
+                    // Only some executors keep the index, so all are dialled.
+                    var _ = client();
+                    return proven(
+                                    deadline,
+                                    (client, left) -> client.feed(account.member(), sequence, Duration.ZERO, left))
+                            .first();
+                });
     }
 
     /**
@@ -277,7 +285,15 @@ public final class ClientSession implements AutoCloseable {
     }
 
     private <T> Optional<T> askOnce(Duration timeout, Query<T> query) {
-        return ask(timeout, (client, left) -> query.send(client, left).handle((read, _) -> Optional.ofNullable(read)));
+        return ask(timeout, (client, left) -> query.send(client, left).handle(ClientSession::unlessUnanswered));
+    }
+
+    /** Waiting longer would not help a read that the ledger's version lacks, so that failure is passed on. */
+    private static <T> Optional<T> unlessUnanswered(@Nullable T read, @Nullable Throwable failure) {
+        if (failure != null && failure.getCause() instanceof InactiveVersionException inactive) {
+            throw inactive;
+        }
+        return Optional.ofNullable(read);
     }
 
     private Answer answer(TransactionKey key, Duration timeout, Query<Answer> query) {
