@@ -1545,3 +1545,4 @@ The last four sections came with [that work](unreleased-controls.md). Of their c
 | `ChaosRunTest`'s other seeds | They run on version 3, so their load gains issuers' decisions and charges. Their faults, limits and demands are unchanged, and they must meet the new outcomes too |
 | `TradeVectorsTest` | It runs for both versions. The vectors of version 2 are unchanged |
 | `RestoreStormTest` | With the new load it failed, although every promise held: both of its seeds that fork below the base drew the other ending, which one run in three does after any change. So the test was wrong to leave its subject to that draw. Its four seeds, limits and demands are the same, and all four now end in the restores. It no longer runs the other ending by chance, which `ForkStormTest` and `ChaosRunTest` do |
+| `ChaosRunTest.theThirdVersionIsActivatedInAStorm`, which is new | Its runs demanded an activation beside a liar, which [is not promised](third-version.md#what-shows-it). They now spend the budget for faulty nodes only after the activation. No seed that starts with version 3, and no kept seed, changes |

@@ -37,3 +37,5 @@ Lists and assets' feeds change no rule, but an executor of 0.4.0 does not know t
 - Ledgers made by `9fc37213`, `936464d3` and 0.4.0, with assets, holds, refusals, keys and paid files, opened whole under this code, and their audits reached the sealed roots.
 - The model voids such a batch by a list of its own, `ModelVersions`.
 - One chaos run in ten, from seed 40,000, starts with version 2 and activates version 3 during its storm.
+  At first its nodes could lie beforehand, and seed 640011 never activated: a faulty orderer did not sign *ready*. That is the documented rule, whose remedy is to expel the node, so the run demanded too much.
+  Until the activation, those runs now have crashes, pauses and partitions, but no liars. No chaos run covers the expulsion before an activation.

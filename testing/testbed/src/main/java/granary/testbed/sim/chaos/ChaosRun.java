@@ -129,6 +129,9 @@ public final class ChaosRun {
         world.allowWaitsOf(RECOVERY_MILLIS);
         workload = new Workload(ledger);
         chaos = new ChaosContext(ledger, workload, business.lies());
+        if (business == WorkloadKind.EVERYTHING) {
+            chaos.budget().spendNothingBefore(ProtocolVersions.newest());
+        }
         claiming = business == WorkloadKind.EVERYTHING
                 ? Optional.of(new ClaimWorkload(ledger, workload))
                 : Optional.empty();

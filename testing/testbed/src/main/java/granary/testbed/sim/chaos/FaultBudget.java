@@ -19,6 +19,7 @@ import java.util.Set;
 final class FaultBudget implements Observer {
     private final Simulation ledger;
     private final Set<SimNode> lost = new LinkedHashSet<>();
+    private int firstVersionWithFaults;
 
     FaultBudget(Simulation ledger) {
         this.ledger = ledger;
@@ -27,6 +28,11 @@ final class FaultBudget implements Observer {
     @Override
     public void diskReplaced(SimNode node) {
         lost.add(node);
+    }
+
+    /** A new version waits for every node, so one liar can put it off until the members expel that liar, which these members do not. */
+    void spendNothingBefore(int version) {
+        firstVersionWithFaults = version;
     }
 
     /** The nodes that count among the layer's faults now. */
@@ -65,6 +71,9 @@ final class FaultBudget implements Observer {
 
     /** The honest nodes of which any one could become faulty now. */
     List<SimNode> affordable(Layer layer) {
+        if (ledger.world().epoch().version() < firstVersionWithFaults) {
+            return List.of();
+        }
         int left = left(layer);
         // Wiping every executor overdraws the budget, which must not make every executor free to lie.
         List<SimNode> candidates = left > 0 ? ledger.world().nodes(layer) : left == 0 ? spentOn(layer) : List.of();
