@@ -14,14 +14,17 @@ import granary.gateway.access.RevocationKeeper;
 import granary.gateway.access.Revocations;
 import granary.gateway.api.AboutRoutes;
 import granary.gateway.api.AccountCache;
+import granary.gateway.api.AssetFeedRoutes;
 import granary.gateway.api.AssetScaleCache;
 import granary.gateway.api.CorrespondentRoutes;
+import granary.gateway.api.DraftOutcomeRoutes;
 import granary.gateway.api.DraftRoutes;
 import granary.gateway.api.FreshReads;
 import granary.gateway.api.GatewayReadiness;
 import granary.gateway.api.GatewayServices;
 import granary.gateway.api.HistoryRoutes;
 import granary.gateway.api.KeyRoutes;
+import granary.gateway.api.ListRoutes;
 import granary.gateway.api.OutcomeLookups;
 import granary.gateway.api.PaymentFileRoutes;
 import granary.gateway.api.PaymentRoutes;
@@ -31,6 +34,7 @@ import granary.gateway.api.RunRoutes;
 import granary.gateway.api.SigningProbe;
 import granary.gateway.api.StateRoutes;
 import granary.gateway.api.StorageProbe;
+import granary.gateway.api.TokenRoutes;
 import granary.gateway.api.TransactionRoutes;
 import granary.gateway.console.ConsoleRoutes;
 import granary.gateway.http.ConnectionTable;
@@ -44,6 +48,7 @@ import granary.gateway.keys.KeyReadiness;
 import granary.gateway.keys.RequestKeys;
 import granary.gateway.watch.TransactionArchive;
 import granary.member.node.HostAndPort;
+import granary.protocol.genesis.Layer;
 import granary.protocol.keys.KeyLog;
 import granary.runtime.ClientRuntime;
 import granary.runtime.DirectorySource;
@@ -105,10 +110,17 @@ public final class Gateway implements AutoCloseable {
         OperatorToken operator = GatewayData.operatorToken(config);
         DirectorySource directory = config.directorySource(credentials.genesis(), credentials.genesisFile());
         var client = GranaryClient.connect(runtime, directory, credentials.member(), credentials.clientKey());
-        var _ = client.ended().exceptionally(failure -> {
-            closed.completeExceptionally(failure);
-            return null;
-        });
+        var payerClient = GranaryClient.connect(
+                runtime,
+                DirectorySource.of(client.directory()),
+                credentials.member(),
+                credentials.clientKey(),
+                node -> node.layer() == Layer.EXECUTION);
+        var _ = CompletableFuture.anyOf(client.ended(), payerClient.ended(), errors.broken())
+                .exceptionally(failure -> {
+                    closed.completeExceptionally(failure);
+                    return null;
+                });
         keys = new KeyLogs(config.keyCache(), keyLedger.apply(client), credentials.claimant());
         var revocations = new Revocations(keys.of(KeyLog.TOKENS), keys.secret());
         var keyReadiness = new KeyReadiness(log -> keys.of(log).progress(), System::nanoTime);
@@ -117,6 +129,7 @@ public final class Gateway implements AutoCloseable {
                 credentials.member(),
                 credentials.clientKey(),
                 client,
+                payerClient,
                 keys,
                 new RequestKeys(keys.of(KeyLog.REQUESTS), keys.secret()),
                 new Receipts(
@@ -179,7 +192,7 @@ public final class Gateway implements AutoCloseable {
         return server.port();
     }
 
-    /** Blocks until the gateway is closed. Throws if its client has {@linkplain GranaryClient#ended stopped} by itself. */
+    /** Blocks until the gateway is closed. Throws if a client has {@linkplain GranaryClient#ended stopped} by itself, or Java has failed. */
     public void awaitEnd() {
         closed.join();
     }
@@ -211,6 +224,8 @@ public final class Gateway implements AutoCloseable {
                 chore.run();
             } catch (InterruptedException _) {
                 // Only close() interrupts.
+            } catch (Error e) {
+                closed.completeExceptionally(e);
             }
         });
     }
@@ -235,6 +250,7 @@ public final class Gateway implements AutoCloseable {
                         credentials.genesisFile(),
                         tls.map(TlsIdentity::expires),
                         new GatewayReadiness(services.client()),
+                        new GatewayReadiness(services.payerClient()),
                         StorageProbe.of(services),
                         new SigningProbe(
                                 services.clientKey(),
@@ -255,10 +271,14 @@ public final class Gateway implements AutoCloseable {
                         credentials.routes(),
                         new FileLog(keys.of(KeyLog.FILES))),
                 new DraftRoutes(services, credentials.wallet()),
+                new DraftOutcomeRoutes(services, credentials.wallet()),
                 new TransactionRoutes(services),
                 new RunRoutes(services),
+                new TokenRoutes(services),
                 new ConsoleRoutes(services),
                 new StateRoutes(services, scales),
+                new ListRoutes(services, scales),
+                new AssetFeedRoutes(services, scales),
                 new HistoryRoutes(services, scales, ibans));
     }
 

@@ -6,6 +6,8 @@ import static granary.protocol.Samples.NOW_MILLIS;
 import granary.protocol.codec.Bytes;
 import granary.protocol.crypto.MerkleFrontier;
 import granary.protocol.crypto.Signer;
+import granary.protocol.keys.Charge;
+import granary.protocol.keys.ChargeDay;
 import granary.protocol.keys.Claim;
 import granary.protocol.keys.Fingerprint;
 import granary.protocol.keys.KeyLog;
@@ -13,6 +15,7 @@ import granary.protocol.keys.PaymentKey;
 import granary.protocol.keys.log.KeyLogPage;
 import granary.protocol.keys.log.KeyUse;
 import granary.protocol.keys.log.PackedUses;
+import granary.protocol.register.DailyCounters;
 import granary.protocol.register.KeyLogHead;
 import granary.protocol.register.RecordKey;
 import granary.protocol.state.Outcome;
@@ -30,6 +33,15 @@ public final class KeySamples {
             claimed(Transaction.signAlone(GENESIS, Samples.body(5, 0).withClaim(CLAIM), Samples.payer(0)));
     public static final Transaction NOTE = claimed(Transaction.signAlone(
             GENESIS, TransactionBody.note(GENESIS, Samples.body(6, 0).id(), claim(1)), MEMBER));
+
+    private static final ChargeDay DAY = new ChargeDay(1_799_992_800_000L, 1_800_079_200_000L);
+    public static final Claim CHARGING =
+            CLAIM.withCharges(List.of(new Charge(0x107, 250, 1000, DAY), new Charge(-2, -5, 0, DAY)));
+    public static final DailyCounters COUNTERS = new DailyCounters(
+            RecordKey.OfCounters.holding(0, 7),
+            List.of(
+                    new DailyCounters.Counter(0x107, 250, DAY.endsMillis()),
+                    new DailyCounters.Counter(7, 1, DAY.beginsMillis())));
 
     public static final RecordKey.OfKeyLog LOG = new RecordKey.OfKeyLog(0, KeyLog.FILES);
 

@@ -7,6 +7,7 @@ import granary.cli.BankMessage.Payment;
 import granary.cli.GatewayCaller.Reply;
 import granary.cli.terminal.ExitCode;
 import java.io.IOException;
+import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.OffsetDateTime;
@@ -190,6 +191,27 @@ class BankFilesIT extends GatewayFixture {
                 .isEqualTo("RJCT AM18");
         gateway.payFile("", "<!DOCTYPE d>" + one).join().problem("bad-request");
         assertThat(gateway.balance(payee)).isEqualTo("3.00");
+    }
+
+    @Test
+    void aPaymentBeyondADailyLimitIsRejectedAndMayBeSentInAnotherFile() {
+        String options = "gateway token create daily --may pay --daily %s=25 --zone UTC".formatted(USD);
+        String token = granary(network.dir(), options.split(" ")).get("token").stringValue();
+        List<Payment> later = List.of(new Payment("B", payee, "15.01"), new Payment("C", payee, "15"));
+
+        try (var limited = new GatewayCaller(process.url().orElseThrow().toString(), token)) {
+            assertThat(Stream.of(
+                                    paying("morning", payer, List.of(new Payment("A", payee, "10.0"))),
+                                    paying("noon", payer, later))
+                            .map(file -> BankMessage.of(
+                                            limited.payFile(WAIT, file).join().text())
+                                    .statuses()))
+                    .containsExactly("ACSC ACSC", "PART RJCT AM14 ACSC");
+        }
+
+        assertThat(gateway.balance(payee)).isEqualTo("25.00");
+        assertThat(pay(paying("evening", payer, later.subList(0, 1))).statuses())
+                .isEqualTo("ACSC ACSC");
     }
 
     @Test
@@ -388,6 +410,21 @@ class BankFilesIT extends GatewayFixture {
         terminal.run("pay ~/file.xml").wasStoppedInDoubt("file.xml");
         Files.delete(network.dir().resolve("file.xml"));
         terminal.run("pay ~/file.xml").wasStoppedInDoubt("file.xml");
+    }
+
+    /** B2702. This failed only in the release, whose runtime lacked the charset. */
+    @Test
+    void aFileInEbcdicIsPaid() throws IOException {
+        String file =
+                paying("ebcdic", payer, List.of(new Payment("A", payee, "1"))).replaceFirst("^<\\?xml.*?>", "");
+        Files.writeString(
+                network.dir().resolve("file.xml"),
+                "<?xml version='1.0' encoding='IBM500'?>" + file,
+                Charset.forName("IBM500"));
+
+        terminal.run("pay ~/file.xml").done();
+
+        assertThat(gateway.balance(payee)).isEqualTo("1.00");
     }
 
     private List<Payment> cents(int count) {

@@ -133,8 +133,8 @@ final class TransfersRequest implements PaymentRequest {
         stamps.forEach((place, stamp) -> orSetAside(List.of(place), begun, () -> {
             TransferOrder order = orders.get(place);
             PayerReader.Payer payer = payer(known, order.from());
-            TransactionBody direct =
-                    order.body(payer, means.genesis(), spending, stamp.id()).withClaim(stamp.claim());
+            TransactionBody direct = order.body(
+                    payer, means.genesis(), spending, means.services().dailyLimits(call), stamp);
             AssetId wanted = opensBulk
                     ? order.requirePayable(present, router).asset()
                     : payeeAssets.getOrDefault(order.to(), payer.asset());

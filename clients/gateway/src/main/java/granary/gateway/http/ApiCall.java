@@ -2,15 +2,19 @@ package granary.gateway.http;
 
 import granary.backoffice.iso20022.XmlDocument;
 import granary.client.answer.Answer;
+import granary.gateway.access.DailyLimits;
 import granary.gateway.access.TokenGrant;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.genesis.Epoch;
+import granary.protocol.genesis.Timing;
 import granary.protocol.transaction.TransactionKey;
 import io.javalin.http.Context;
 import java.io.BufferedWriter;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStreamWriter;
 import java.io.Writer;
+import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.time.DateTimeException;
 import java.time.Duration;
@@ -18,7 +22,10 @@ import java.time.Instant;
 import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.StringJoiner;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.function.IntToLongFunction;
@@ -38,6 +45,8 @@ public final class ApiCall {
     private static final int USUAL_WAIT_SECONDS = 30;
     private static final int MAX_WAIT_SECONDS = 120;
     private static final Pattern NUMBER = Pattern.compile("[0-9]{1,18}");
+
+    private static final Duration LEAST_LOG_PATIENCE = Duration.ofSeconds(2);
 
     private static final int HASH_DIGITS = 64;
     private static final int ROUTE_HASH_DIGITS = 16;
@@ -105,6 +114,10 @@ public final class ApiCall {
         return notes.caller().grant();
     }
 
+    public DailyLimits dailyLimits(Timing timing) {
+        return DailyLimits.of(notes.caller().sha256(), grant(), timing);
+    }
+
     /** Returns whether the caller's token has neither been revoked nor expired since the request began. */
     public boolean isStillAdmitted() {
         return admission.stillKnows(context, notes, this::timeLeft);
@@ -123,7 +136,10 @@ public final class ApiCall {
      */
     public void logSignatures(List<TransactionKey> signed) {
         admission.logSignature(
-                notes.caller(), signatureLine(signed, HASH_DIGITS), bodyLength + STORED_BYTES * signed.size());
+                notes.caller(),
+                signatureLine(signed, HASH_DIGITS),
+                bodyLength + STORED_BYTES * signed.size(),
+                logPatience());
         beginSending();
     }
 
@@ -136,7 +152,12 @@ public final class ApiCall {
         ObjectNode line = signatureLine(signed, ROUTE_HASH_DIGITS);
         int bytes = Json.bytes(line).length + 1;
         allow.accept(bytes);
-        admission.logSignature(notes.caller(), line, bytes);
+        admission.logSignature(notes.caller(), line, bytes, logPatience());
+    }
+
+    /** A wait that is merely used up must not look like a failed disk. */
+    private Duration logPatience() {
+        return Collections.max(List.of(timeLeft(), LEAST_LOG_PATIENCE));
     }
 
     /** Must be called before a note is sent that has no line in the log. */
@@ -275,11 +296,9 @@ public final class ApiCall {
         share.hold(MemoryCosts.ofJson(bodyLength) + bytes);
     }
 
-    /** Reads a body of XML, and charges the request the memory for parsing it. */
-    public byte[] xmlBody() {
-        byte[] body = bodyBytes(Problem.BAD_REQUEST);
-        share.hold(MemoryCosts.ofXml(body.length));
-        return body;
+    /** Has the body parsed as it arrives. The parser must charge the memory of what it keeps. */
+    public <T> T streamedBody(Function<InputStream, T> parser) {
+        return new RequestBody(context, maxBodyBytes, share, this::timeLeft).parse(Problem.BAD_REQUEST, parser::apply);
     }
 
     public void streamXml(XmlDocument document) {
@@ -308,6 +327,15 @@ public final class ApiCall {
     public void answerUnknown(JsonNode json) {
         markUnknown();
         answer(json);
+    }
+
+    /** Links to the next page, as RFC 8288 does: this request, with some of its parameters changed. */
+    public void linkToNext(Map<String, String> changed) {
+        var parameters = new TreeMap<>(changed);
+        query.forEach(field -> parameters.putIfAbsent(field.getName(), field.getValue()));
+        var target = new StringJoiner("&", "<" + context.req().getRequestURI() + "?", ">; rel=\"next\"");
+        parameters.forEach((name, value) -> target.add(name + "=" + URLEncoder.encode(value, StandardCharsets.UTF_8)));
+        context.header("Link", target.toString());
     }
 
     public void markUnknown() {

@@ -5,6 +5,7 @@ import granary.client.trade.TradeException;
 import granary.gateway.access.NotGrantedException;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.crypto.SignerUnavailableException;
+import granary.protocol.genesis.InactiveVersionException;
 import granary.protocol.port.DiskDamagedException;
 import granary.protocol.port.UnreadableDataException;
 import granary.runtime.disk.DiskFailedException;
@@ -16,6 +17,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
@@ -35,13 +37,28 @@ public final class ErrorMapper {
     private static final long QUIET_NANOS = Duration.ofSeconds(10).toNanos();
 
     private final AtomicLong loggedNanos = new AtomicLong(System.nanoTime() - QUIET_NANOS);
+    private final CompletableFuture<Void> broken = new CompletableFuture<>();
     private volatile boolean stopping;
 
     /** The supplier says how soon a request that was unanswered is worth sending again. */
     public void addTo(JavalinConfig config, Supplier<Duration> retryAfter) {
+        // Javalin would answer an error with an empty 500.
+        config.router.handlerWrapper(endpoint -> context -> {
+            try {
+                endpoint.handler.handle(context);
+            } catch (Error e) {
+                throw new CompletionException(e);
+            }
+        });
         config.routes.exception(Exception.class, (e, context) -> {
             ProblemException problem = advised(problem(e), context);
             problem.answer(context, problem.is(Problem.UNANSWERED) ? retryAfter.get() : SOON);
+            // Only a stack that overflowed is the request's own. Any other error would meet the next request too.
+            if (e instanceof CompletionException
+                    && e.getCause() instanceof Error error
+                    && !(error instanceof StackOverflowError)) {
+                broken.completeExceptionally(error);
+            }
         });
         config.routes.exception(HttpResponseException.class, (e, context) -> {
             if (e instanceof MethodNotAllowedResponse) {
@@ -51,6 +68,11 @@ public final class ErrorMapper {
                     .answer(context, SOON);
         });
         config.jetty.modifyServer(server -> server.setErrorHandler(this::answerMalformedRequest));
+    }
+
+    /** Fails once a request has met an error of Java itself, such as a missing class, and has been answered. */
+    public CompletableFuture<Void> broken() {
+        return broken;
     }
 
     /** From now on a request may find closed whatever it uses, so a failure is no sign of a fault or of a bad disk. */
@@ -67,6 +89,7 @@ public final class ErrorMapper {
                 Optional.ofNullable(wrapped.getCause()).flatMap(ErrorMapper::foreseen);
             case TradeException trade -> Optional.of(of(trade.reason()).because(detail));
             case NotGrantedException _ -> Optional.of(Problem.NOT_GRANTED.because(detail));
+            case InactiveVersionException _ -> Optional.of(Problem.INACTIVE_VERSION.because(detail));
             case MalformedException _ -> Optional.of(Problem.BAD_REQUEST.because(detail));
             case TimeoutException _ -> Optional.of(Problem.UNANSWERED.because(detail));
             default -> Optional.empty();
@@ -127,10 +150,12 @@ public final class ErrorMapper {
             case UNKNOWN_ACCOUNT -> Problem.UNKNOWN_ACCOUNT;
             case UNKNOWN_ASSET -> Problem.UNKNOWN_ASSET;
             case UNKNOWN_HOLD -> Problem.UNKNOWN_HOLD;
+            case UNKNOWN_PAYMENT -> Problem.UNKNOWN_PAYMENT;
             case MISSING_SIGNER -> Problem.MISSING_SIGNER;
             case NOT_A_SIGNER -> Problem.NOT_A_SIGNER;
             case BAD_DRAFT -> Problem.BAD_DRAFT;
             case TOO_LARGE -> Problem.TOO_LARGE;
+            case INACTIVE_VERSION -> Problem.INACTIVE_VERSION;
             case NO_ROUTE -> Problem.NO_ROUTE;
             case UNANSWERED -> Problem.UNANSWERED;
         };

@@ -27,6 +27,19 @@ public final class SharedSigning {
             List<TransactionBody> bodies,
             Function<TransactionBody, Object> kindOf,
             Function<List<TransactionBody>, List<Signer>> signersOf) {
+        return signGroups(genesis, bodies, kindOf, signersOf, 1);
+    }
+
+    /**
+     * Signs as above, but waits for so many signatures of one kind at once. Kinds still take turns, so a failure of one
+     * wastes no signature of a later one. {@code signersOf} runs on the calling thread.
+     */
+    public static List<Transaction> signGroups(
+            Genesis genesis,
+            List<TransactionBody> bodies,
+            Function<TransactionBody, Object> kindOf,
+            Function<List<TransactionBody>, List<Signer>> signersOf,
+            int atOnce) {
         var signed = new Transaction[bodies.size()];
         Map<List<Object>, List<Integer>> groups = IntStream.range(0, bodies.size())
                 .boxed()
@@ -34,15 +47,38 @@ public final class SharedSigning {
                         index -> List.of(bodies.get(index).signers(), kindOf.apply(bodies.get(index))),
                         LinkedHashMap::new,
                         Collectors.toList()));
-        groups.values().stream()
+        List<List<Integer>> signatures = groups.values().stream()
                 .flatMap(group -> group.stream().gather(Gatherers.windowFixed(Authorisation.MAX_BODIES)))
-                .forEach(places -> {
-                    List<TransactionBody> some =
-                            places.stream().map(bodies::get).toList();
-                    Iterator<Transaction> together = Transaction.signTogether(genesis, some, signersOf.apply(some))
-                            .iterator();
-                    places.forEach(place -> signed[place] = together.next());
-                });
+                .toList();
+        Function<List<Integer>, Runnable> prepare = places -> {
+            List<TransactionBody> some = places.stream().map(bodies::get).toList();
+            List<Signer> signers = signersOf.apply(some);
+            return () -> {
+                Iterator<Transaction> together =
+                        Transaction.signTogether(genesis, some, signers).iterator();
+                places.forEach(place -> signed[place] = together.next());
+            };
+        };
+        if (atOnce == 1) {
+            signatures.forEach(places -> prepare.apply(places).run());
+        } else {
+            signatures.stream()
+                    .collect(Collectors.groupingBy(
+                            places -> kindOf.apply(bodies.get(places.getFirst())),
+                            LinkedHashMap::new,
+                            Collectors.mapping(prepare, Collectors.toList())))
+                    .values()
+                    .forEach(ofOneKind -> runTogether(ofOneKind, atOnce));
+        }
         return List.of(signed);
+    }
+
+    private static void runTogether(List<Runnable> signings, int atOnce) {
+        var _ = signings.stream()
+                .gather(Gatherers.mapConcurrent(atOnce, signing -> {
+                    signing.run();
+                    return signing;
+                }))
+                .toList();
     }
 }

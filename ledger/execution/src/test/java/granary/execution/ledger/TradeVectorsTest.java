@@ -9,7 +9,10 @@ import granary.protocol.codec.LayoutReader;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.PublicKey;
+import granary.protocol.genesis.GenesisFile;
+import granary.protocol.genesis.SignedGenesis;
 import granary.protocol.register.Account;
+import granary.protocol.register.Asset;
 import granary.protocol.register.LeafRange;
 import granary.protocol.register.ProvenRecords;
 import granary.protocol.register.RecordKey;
@@ -23,6 +26,8 @@ import granary.protocol.state.Receipt;
 import granary.protocol.state.Result;
 import granary.protocol.state.Seal;
 import granary.protocol.transaction.AssetId;
+import granary.protocol.transaction.Consent;
+import granary.protocol.transaction.IssuerPowers;
 import granary.protocol.transaction.Operation;
 import granary.protocol.transaction.Transaction;
 import granary.protocol.verify.Fault;
@@ -38,9 +43,14 @@ import java.util.List;
 import java.util.Locale;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A failure here means that a layout or a rule changed, which breaks every existing ledger, or every other client. */
+@ParameterizedClass
+@CsvSource({"2, trade.csv, genesis.json", "3, trade-3.csv, genesis-3.json"})
 class TradeVectorsTest {
     private static final String VALID = "valid";
     private static final String MALFORMED = "malformed";
@@ -48,14 +58,23 @@ class TradeVectorsTest {
 
     private record Vector(String layout, String name, String verdict, Bytes bytes) {}
 
-    private final TradeStory story = new TradeStory();
+    private final TradeStory story;
+    private final String file;
+    private final String genesisFile;
     private final List<Vector> vectors = new ArrayList<>();
 
-    TradeVectorsTest() {
+    TradeVectorsTest(int version, String file, String genesisFile) {
+        story = new TradeStory(version);
+        this.file = file;
+        this.genesisFile = genesisFile;
         addHistory();
         addRecords();
         addForgeries();
         addMalformed();
+        if (version >= 3) {
+            addForgedWitness();
+            addConsents();
+        }
     }
 
     @Test
@@ -68,11 +87,14 @@ class TradeVectorsTest {
                         each.verdict,
                         HexFormat.of().formatHex(each.bytes.array())))
                 .collect(Collectors.joining("\n", "layout,name,verdict,hex\n", "\n"));
-        Path published = TradeStory.VECTORS.resolve("trade.csv");
+        Path published = TradeStory.VECTORS.resolve(file);
         if (Boolean.getBoolean("granary.rewriteVectors")) {
             Files.writeString(published, csv);
+            GenesisFile.write(SignedGenesis.byNobody(story.genesis), published.resolveSibling(genesisFile));
         }
         assertThat(published).hasContent(csv);
+        assertThat(GenesisFile.read(published.resolveSibling(genesisFile)).network())
+                .isEqualTo(story.genesis.network());
     }
 
     @Test
@@ -83,17 +105,27 @@ class TradeVectorsTest {
     }
 
     @Test
-    void storyHasOneRefusalAndEveryOperation() {
+    void storyHasFewRefusalsAndEveryOperationOfItsVersion() {
+        boolean isThird = story.genesis.version() == 3;
         assertThat(story.blocks.stream()
                         .flatMap(block -> Fixture.resultsOf(block).stream())
-                        .map(Result::outcome))
-                .containsOnly(Outcome.SETTLED, Outcome.WRONG_ASSET)
-                .containsOnlyOnce(Outcome.WRONG_ASSET);
+                        .map(Result::outcome)
+                        .filter(outcome -> outcome != Outcome.SETTLED))
+                .isEqualTo(
+                        isThird ? List.of(Outcome.WRONG_ASSET, Outcome.NOT_PERMITTED) : List.of(Outcome.WRONG_ASSET));
         assertThat(story.transactions.stream()
                         .flatMap(each -> each.body().operations().stream())
                         .map(Object::getClass)
                         .distinct())
-                .hasSize(Operation.class.getPermittedSubclasses().length);
+                .hasSize(isThird ? kindsOf(Operation.class) : 10);
+    }
+
+    private static int kindsOf(Class<?> type) {
+        return type.isSealed()
+                ? Stream.of(type.getPermittedSubclasses())
+                        .mapToInt(TradeVectorsTest::kindsOf)
+                        .sum()
+                : 1;
     }
 
     private void addHistory() {
@@ -163,6 +195,16 @@ class TradeVectorsTest {
         add("record-proof", name, verdict, out -> out.put(key).put(proven).put(story.seal));
     }
 
+    private void addForgedWitness() {
+        var back = (Operation.Return)
+                story.transactions.getLast().body().operations().getFirst();
+        vectors.add(new Vector(
+                "transaction",
+                "return-with-a-forged-witness",
+                "bad-signature",
+                story.withForgedWitness(back).bytes()));
+    }
+
     private void addMalformed() {
         PublicKey key = story.trade.body().signers().getFirst();
         add("operation", "unknown", MALFORMED, out -> out.u8(11).i64(0));
@@ -209,6 +251,47 @@ class TradeVectorsTest {
                 "hold-of-step-32",
                 MALFORMED,
                 out -> out.u8(10).i64(0).put(story.lien.id()).u8(32));
+    }
+
+    private void addConsents() {
+        Asset euros =
+                Asset.definedBy(new Operation.DefineAsset(TradeStory.EUROS, Market.GOODS, 0, IssuerPowers.CONSENT));
+        add(
+                "record",
+                "asset-with-consents",
+                euros.withConsents(euros.consents().with(1, Consent.GIVEN).with(3, Consent.WITHDRAWN)));
+        AssetId cash = TradeStory.CASH;
+        add(
+                "operation",
+                "unknown-consent",
+                MALFORMED,
+                out -> out.u8(13).put(cash).u16(1).u8(3));
+        add(
+                "operation",
+                "account-consent-unset",
+                MALFORMED,
+                out -> out.u8(14).put(cash).i64(5).u8(0));
+        addMalformedAsset("no-powers", out -> out.u8(0));
+        addMalformedAsset("unknown-power", out -> out.u8(4));
+        addMalformedAsset("consent-unset", out -> out.u8(1).u8(1).u8(1).u16(1).u8(0));
+        addMalformedAsset(
+                "consent-twice",
+                out -> out.u8(1).u8(1).u8(2).u16(1).u8(1).u16(1).u8(2));
+    }
+
+    private void addMalformedAsset(String name, Encodable powers) {
+        add(
+                "record",
+                name,
+                MALFORMED,
+                out -> out.u8(2)
+                        .put(TradeStory.CASH)
+                        .u8(128)
+                        .put(powers)
+                        .put(Market.GOODS)
+                        .i64(0)
+                        .i64(0)
+                        .i64(0));
     }
 
     private String verdictOn(Vector vector) {

@@ -5,7 +5,9 @@ import granary.protocol.register.Account;
 import granary.protocol.register.Asset;
 import granary.protocol.transaction.AccountStatus;
 import granary.protocol.transaction.AssetId;
+import granary.protocol.transaction.Consent;
 import granary.protocol.transaction.Goods;
+import granary.protocol.transaction.IssuerPowers;
 import granary.protocol.transaction.Operation;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -35,7 +37,7 @@ final class PlausibleOperations {
     }
 
     /** An issuer, its asset and the first holders, of whom each step relies on the ones before. */
-    List<Operation> newAsset() {
+    List<Operation> newAsset(boolean mayHavePowers) {
         var steps = new ArrayList<Operation>();
         long issuer = market.anyAccount(_ -> random.nextInt(32) == 0)
                 .map(Account::number)
@@ -44,10 +46,18 @@ final class PlausibleOperations {
         Goods goods = random.nextBoolean()
                 ? new Goods.Currency("Dollar", 2)
                 : new Goods.Grain("Wheat", "No. 2", 2026, "bushel", 3);
-        steps.add(new Operation.DefineAsset(asset, goods, issuer));
+        IssuerPowers powers =
+                mayHavePowers ? new IssuerPowers(random.nextInt(4) > 0, random.nextInt(4) > 0) : IssuerPowers.NONE;
+        steps.add(new Operation.DefineAsset(asset, goods, issuer, powers));
+        if (powers.consent() && goods instanceof Goods.Grain) {
+            steps.add(new Operation.SetRestricted(asset, false));
+        }
         for (int holders = 0; holders < 3; holders++) {
             long holder = open(asset, steps);
             steps.add(new Operation.Issue(asset, holder, random.nextLong(1, 1_000_000)));
+            if (powers.equals(IssuerPowers.CONSENT_AND_FREEZE) && random.nextBoolean()) {
+                steps.addAll(stopAndLift(asset, holder));
+            }
         }
         return steps;
     }
@@ -156,6 +166,15 @@ final class PlausibleOperations {
 
     AssetId newAssetId(long issuer) {
         return new AssetId(Math.floorMod(issuer, members), "T" + newNumber());
+    }
+
+    /** The two overlap, so lifting one must leave the other. */
+    private static List<Operation> stopAndLift(AssetId asset, long holder) {
+        return List.of(
+                new Operation.SetAccountConsent(asset, holder, Consent.WITHDRAWN),
+                new Operation.SetIssuerFreeze(asset, holder, true),
+                new Operation.SetAccountConsent(asset, holder, Consent.GIVEN),
+                new Operation.SetIssuerFreeze(asset, holder, false));
     }
 
     private long open(AssetId asset, List<Operation> steps) {

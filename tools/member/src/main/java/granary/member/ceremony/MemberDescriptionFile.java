@@ -7,6 +7,7 @@ import granary.member.accounts.ListedAccount;
 import granary.member.accounts.ListedAsset;
 import granary.member.node.HostAndPort;
 import granary.protocol.codec.LayoutReader;
+import granary.protocol.codec.LayoutWriter;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.crypto.Ed25519;
 import granary.protocol.crypto.PublicKey;
@@ -15,6 +16,7 @@ import granary.protocol.genesis.Member;
 import granary.protocol.genesis.ProtocolVersions;
 import granary.protocol.genesis.RecordLimits;
 import granary.protocol.transaction.Goods;
+import granary.protocol.transaction.IssuerPowers;
 import granary.protocol.transaction.Keyring;
 import java.nio.file.Path;
 import java.util.HexFormat;
@@ -44,7 +46,7 @@ public final class MemberDescriptionFile {
 
     record NodeEntry(String layer, String address, String key) {}
 
-    /** The goods are in their fixed layout, in hexadecimal. */
+    /** The goods are in their fixed layout, after any powers of the issuer, in hexadecimal. */
     record AssetEntry(String code, String goods, long issuer, String heldByOthers) {}
 
     record AccountEntry(long serial, String asset, String balance, List<String> keys, int threshold) {}
@@ -123,7 +125,14 @@ public final class MemberDescriptionFile {
 
     private static AssetEntry entry(ListedAsset asset) {
         return new AssetEntry(
-                asset.code(), HexFormat.of().formatHex(asset.goods().encode()), asset.issuer(), asset.heldByOthers());
+                asset.code(),
+                HexFormat.of()
+                        .formatHex(new LayoutWriter()
+                                .put(asset.powers())
+                                .put(asset.goods())
+                                .toArray()),
+                asset.issuer(),
+                asset.heldByOthers());
     }
 
     private static AccountEntry entry(ListedAccount account) {
@@ -139,8 +148,10 @@ public final class MemberDescriptionFile {
 
     private static ListedAsset asset(AssetEntry entry) {
         byte[] goods = PublicFiles.bytes(entry.goods(), entry.goods().length() / 2, "an asset's goods");
-        return new ListedAsset(
-                entry.code(), LayoutReader.decode(goods, Goods::read), entry.issuer(), entry.heldByOthers());
+        return LayoutReader.decode(goods, in -> {
+            IssuerPowers powers = IssuerPowers.read(in);
+            return new ListedAsset(entry.code(), Goods.read(in), entry.issuer(), entry.heldByOthers(), powers);
+        });
     }
 
     private static ListedAccount account(AccountEntry entry) {
