@@ -49,11 +49,15 @@ function toldBy(next: Lie) {
   return newClient(proxy.url);
 }
 
+/** A client that believes a proof goes on to ask for the orderers' tip, which has no such field. */
 function altering<T>(layout: Layout<T>, alter: (proof: T) => T): Lie {
-  return (truth) => ({
-    ...truth,
-    proof: toBase64(encode(layout, alter(decode(layout, fromBase64(truth.proof as string))))),
-  });
+  return (truth) =>
+    typeof truth.proof !== 'string'
+      ? truth
+      : {
+          ...truth,
+          proof: toBase64(encode(layout, alter(decode(layout, fromBase64(truth.proof))))),
+        };
 }
 
 function caught(fault: Fault) {
