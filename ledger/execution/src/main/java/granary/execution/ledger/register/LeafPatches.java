@@ -23,6 +23,7 @@ public record LeafPatches(Bytes packed) {
     public static final LeafPatches NONE = new Builder(0).build();
 
     private static final int ITEM_BYTES = Integer.BYTES + Short.BYTES + Integer.BYTES;
+    private static final int END_OFFSET = ITEM_BYTES - Integer.BYTES;
 
     interface Visitor {
         void patch(int slot, int kept, byte[] tail, int offset, int length);
@@ -126,15 +127,20 @@ public record LeafPatches(Bytes packed) {
         byte[] bytes = packed.array();
         MalformedException.require(count >= 0 && count <= bytes.length / ITEM_BYTES, "the patches are cut short");
         int tails = Integer.BYTES + count * ITEM_BYTES;
-        for (int item = firstFrom(fromSlot, count); item < count && number(item, 0) < untilSlot; item++) {
-            int start = item == 0 ? 0 : number(item - 1, ITEM_BYTES - Integer.BYTES);
-            var in = new LayoutReader(bytes, Integer.BYTES + item * ITEM_BYTES, ITEM_BYTES);
-            int slot = in.i32();
-            int kept = in.u16();
-            int end = in.i32();
+        int item = firstFrom(fromSlot, count);
+        int start = item == 0 ? 0 : number(item - 1, END_OFFSET);
+        for (; item < count; item++) {
+            int at = Integer.BYTES + item * ITEM_BYTES;
+            int slot = intAt(bytes, at);
+            if (slot >= untilSlot) {
+                return;
+            }
+            int end = intAt(bytes, at + END_OFFSET);
             MalformedException.require(
-                    slot >= 0 && start >= 0 && start <= end && end <= bytes.length - tails, "a patch is out of bounds");
-            visitor.patch(slot, kept, bytes, tails + start, end - start);
+                    slot >= fromSlot && start >= 0 && start <= end && end <= bytes.length - tails,
+                    "a patch is out of bounds");
+            visitor.patch(slot, intAt(bytes, at + Integer.BYTES) >>> Short.SIZE, bytes, tails + start, end - start);
+            start = end;
         }
     }
 
@@ -153,6 +159,11 @@ public record LeafPatches(Bytes packed) {
     }
 
     private int number(int item, int offset) {
-        return ByteBuffer.wrap(packed.array()).getInt(Integer.BYTES + item * ITEM_BYTES + offset);
+        return intAt(packed.array(), Integer.BYTES + item * ITEM_BYTES + offset);
+    }
+
+    /** A start reads millions of these before the compiler has inlined anything, so this calls nothing. */
+    private static int intAt(byte[] bytes, int at) {
+        return bytes[at] << 24 | (bytes[at + 1] & 0xff) << 16 | (bytes[at + 2] & 0xff) << 8 | (bytes[at + 3] & 0xff);
     }
 }
