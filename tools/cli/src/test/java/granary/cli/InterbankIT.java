@@ -37,6 +37,7 @@ import granary.protocol.transaction.Operation.Transfer;
 import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionBody;
 import granary.protocol.transaction.TransactionId;
+import granary.runtime.KeyFile;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -101,8 +102,12 @@ class InterbankIT extends GatewayFixture {
             this.member = member;
             asset = code + "@" + member;
             terminal = Terminal.ofMember(dir.resolve("bank-" + member), network, member);
-            define(asset, member);
+            gateway.operate("""
+                    {'type': 'define-asset', 'asset': '%1$s', 'currency': 'money', 'scale': 2, 'issuer': %2$d, 'powers': ['consent', 'freeze']},
+                    {'type': 'set-restricted', 'asset': '%1$s', 'restricted': false}""".formatted(asset, member)).ok();
             terminal.offline("key new route").done();
+            KeyFile.create(
+                    terminal.dir().resolve("keys/issuer.key"), network.keys().accountSeed(member));
             customer = funded(asset, "", "1000.00");
             out = funded(asset, " --owner route", "500.00");
             key = keyIn(out);
@@ -193,7 +198,8 @@ class InterbankIT extends GatewayFixture {
     @Test
     void withoutARouteEveryWayOfPayingSaysWhatToDo() throws IOException {
         Files.writeString(north.terminal.dir().resolve("pay.csv"), payments(1, "1.00"));
-        Reply refused = north.caller("pay --may sign").signed(TRANSFERS, transfer(north.customer, south.customer, "1"));
+        Reply refused = north.caller("pay --may sign --unlimited")
+                .signed(TRANSFERS, transfer(north.customer, south.customer, "1"));
 
         north.pay(south.customer, "1.00", "").wasBadInput("no route from " + north.asset, "granary route add");
         north.terminal.run("pay ~/pay.csv").wasStoppedInDoubt("line 2", "granary route add");
@@ -321,9 +327,9 @@ class InterbankIT extends GatewayFixture {
         long out = south.funded(savings, " --owner route", "500.00");
         long saver = south.open(savings, "");
         south.terminal.run("route add --in %d --out %d", south.in, out).done();
-        Files.writeString(north.terminal.dir().resolve("token"), south.token("both --may route"));
+        Files.writeString(north.terminal.dir().resolve("token"), south.token("both --may route --unlimited"));
         north.addRoute(south.in, out, south.url()).done();
-        GatewayCaller caller = north.caller("pay --may sign");
+        GatewayCaller caller = north.caller("pay --may sign --unlimited");
         String orders = bulk(2, place -> transfer(north.customer, place == 0 ? saver : south.customer, "1.00"));
         caller.signed(BULK, orders).ok();
         openWithoutPaying(caller, code, orders);
@@ -367,7 +373,7 @@ class InterbankIT extends GatewayFixture {
     void anOwnerThatIsAwayHoldsUpNoPaymentWithinTheBank() throws IOException {
         south.offerRouteTo(north);
         long neighbour = north.open(north.asset, "");
-        GatewayCaller caller = north.caller("pay --may sign");
+        GatewayCaller caller = north.caller("pay --may sign --unlimited");
         String file = BankMessage.paying(
                         code + "-away",
                         north.customer,
@@ -401,7 +407,7 @@ class InterbankIT extends GatewayFixture {
             north.terminal.run("route add --in %d --out %d", in, out).done();
             payees.add(south.open(money, ""));
         }
-        GatewayCaller caller = north.caller("pay --may sign");
+        GatewayCaller caller = north.caller("pay --may sign --unlimited");
         long neighbour = north.open(north.asset, "");
         String orders = bulk(5, place -> transfer(north.customer, place < 4 ? payees.get(place) : neighbour, "1.00"));
         caller.signed(BULK, orders).ok();
@@ -423,7 +429,7 @@ class InterbankIT extends GatewayFixture {
     @Test
     void aReplicaThatLosesTheOpeningKeepsToTheWinnersRoutes() throws IOException {
         south.offerRouteTo(north);
-        GatewayCaller sibling = north.caller("pay --may sign");
+        GatewayCaller sibling = north.caller("pay --may sign --unlimited");
         String orders = bulk(2, _ -> transfer(north.customer, south.customer, "1.00"));
         sibling.signed(BULK, orders).ok();
         Terminal folder = Terminal.ofMember(dir.resolve("replica"), network, north.member);
@@ -474,8 +480,8 @@ class InterbankIT extends GatewayFixture {
         south.terminal
                 .run("route add --in %d --out %d", south.in, outs.getLast())
                 .done();
-        Files.writeString(north.terminal.dir().resolve("token"), south.token("both --may route"));
-        GatewayCaller caller = north.caller("pay --may sign");
+        Files.writeString(north.terminal.dir().resolve("token"), south.token("both --may route --unlimited"));
+        GatewayCaller caller = north.caller("pay --may sign --unlimited");
         String orders = bulk(2, place -> transfer(north.customer, place == 0 ? saver : south.customer, "1.00"));
         var signatures = new AtomicInteger();
         HttpServer healthy = delaying(south.url(), Duration.ZERO, signatures::incrementAndGet);
@@ -506,7 +512,7 @@ class InterbankIT extends GatewayFixture {
     @Test
     void aPayersRekeyWhileTheOwnerIsAskedEndsNoTransfer() throws IOException {
         south.offerRouteTo(north);
-        GatewayCaller caller = north.caller("pay --may sign");
+        GatewayCaller caller = north.caller("pay --may sign --unlimited");
         String orders = bulk(2, _ -> transfer(north.customer, south.customer, "1.00"));
         caller.signed(BULK, orders).ok();
         openWithoutPaying(caller, code, orders);
@@ -550,7 +556,7 @@ class InterbankIT extends GatewayFixture {
     /** B2374. */
     @Test
     void aKeyFileThatCannotBeReadCostsAGatewayOnlyThatKey() throws IOException {
-        GatewayCaller caller = north.caller("pay --may sign");
+        GatewayCaller caller = north.caller("pay --may sign --unlimited");
         north.terminal.offline("key new later").done();
         long later = north.funded(north.asset, " --owner later", "1.00");
         for (char name = 'a'; name <= 'z'; name++) {
@@ -598,7 +604,7 @@ class InterbankIT extends GatewayFixture {
 
         north.pay(south.customer, "1.00", id).done();
         north.pay(south.customer, "1.00", id).done();
-        north.caller("pay --may sign")
+        north.caller("pay --may sign --unlimited")
                 .signed(BULK, bulk(2, _ -> transfer(north.customer, south.customer, "1.00")))
                 .ok();
 
@@ -609,7 +615,7 @@ class InterbankIT extends GatewayFixture {
     @Test
     void aGatewayThatLacksARouteOrItsTokenLeavesABulkForOneThatHasThem() throws IOException {
         south.offerRouteTo(north);
-        GatewayCaller caller = north.caller("pay --may sign");
+        GatewayCaller caller = north.caller("pay --may sign --unlimited");
         String orders = bulk(2, _ -> transfer(north.customer, south.customer, "1.00"));
         caller.signed(BULK, orders).ok();
         openWithoutPaying(caller, code, orders);
@@ -709,7 +715,7 @@ class InterbankIT extends GatewayFixture {
         String outdated = Files.readString(routes);
         south.offerRouteTo(north);
         String current = Files.readString(routes);
-        GatewayCaller caller = north.caller("pay --may sign");
+        GatewayCaller caller = north.caller("pay --may sign --unlimited");
         String orders = bulk(2, _ -> transfer(north.customer, south.customer, "1.00"));
         caller.signed(BULK, orders).ok();
         openWithoutPaying(caller, code, orders);
@@ -747,7 +753,7 @@ class InterbankIT extends GatewayFixture {
         south.offerRouteTo(north);
         long poor = north.open(north.asset, "");
         long empty = south.open(south.asset, " --owner route");
-        GatewayCaller caller = north.caller("pay --may sign");
+        GatewayCaller caller = north.caller("pay --may sign --unlimited");
         String orders = bulk(2, place -> transfer(place == 0 ? poor : north.customer, south.customer, "200.00"));
         caller.signed(TRANSFERS, transfer(north.customer, south.customer, "1.00"))
                 .ok();
@@ -857,8 +863,8 @@ class InterbankIT extends GatewayFixture {
     void aRoutesOwnerThatIsSlowHoldsUpNoOtherSendersFile() throws IOException {
         south.offerRouteTo(north);
         long neighbour = north.open(north.asset, "");
-        GatewayCaller exports = north.caller("exports --may sign");
-        GatewayCaller payroll = north.caller("payroll --may sign");
+        GatewayCaller exports = north.caller("exports --may sign --unlimited");
+        GatewayCaller payroll = north.caller("payroll --may sign --unlimited");
         var asked = new CompletableFuture<Void>();
         HttpServer slow = delaying(south.url(), Duration.ofSeconds(12), () -> asked.complete(null));
         north.addRoute(
@@ -903,8 +909,8 @@ class InterbankIT extends GatewayFixture {
     void anotherSendersFileIsPaidWhileARoutesOwnerIsBeingAsked() throws IOException {
         south.offerRouteTo(north);
         long neighbour = north.open(north.asset, "");
-        GatewayCaller exports = north.caller("exports --may sign");
-        GatewayCaller payroll = north.caller("payroll --may sign");
+        GatewayCaller exports = north.caller("exports --may sign --unlimited");
+        GatewayCaller payroll = north.caller("payroll --may sign --unlimited");
         var asked = new CompletableFuture<Void>();
         // This runs on the owner's thread, which thus answers only once the other file has been paid.
         CompletableFuture<Reply> local = asked.thenApply(
@@ -953,7 +959,7 @@ class InterbankIT extends GatewayFixture {
     @Test
     void aBankThatMakesItsPaymentsHasMoreSignedThanItsAllowance() throws IOException {
         south.offerRouteTo(north);
-        GatewayCaller exports = north.caller("exports --may sign");
+        GatewayCaller exports = north.caller("exports --may sign --unlimited");
 
         for (String messageId : List.of("first", "second")) {
             Reply reply = exports.payFile("?wait=120", cents(messageId, 10_000, south.customer))
@@ -996,6 +1002,35 @@ class InterbankIT extends GatewayFixture {
         // The tests share their members, and a message id serves once in all of a member's folders.
         return BankMessage.paying(code + "-" + messageId, north.customer, payments)
                 .replace("Ccy=\"USD\"", "Ccy=\"XXX\"");
+    }
+
+    @Test
+    void aRoutesDailyLimitCountsWhatItPaysAndGetsBackWhatIsRefused() throws IOException {
+        south.offerRouteTo(north);
+        Files.writeString(
+                north.terminal.dir().resolve("token"),
+                south.token("daily --may route --daily %s=100 --zone UTC".formatted(south.asset)));
+        GatewayCaller payer = north.caller("pay --may pay --unlimited");
+        long empty = north.open(north.asset, "");
+
+        payer.signed(TRANSFERS, transfer(north.customer, south.customer, "20")).ok();
+        payer.signed(BULK, bulk(4000, _ -> transfer(north.customer, south.customer, "0.01")))
+                .ok();
+        payer.signed(TRANSFERS, transfer(north.customer, south.customer, "40.01"))
+                .problem("no-route");
+        payer.signed(TRANSFERS, transfer(empty, south.customer, "40")).problem("refused:insufficient-funds");
+        long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
+        while (payer.signed(TRANSFERS, transfer(north.customer, south.customer, "40"))
+                        .status()
+                != 200) {
+            assertThat(System.nanoTime() - deadlineNanos)
+                    .as("the time past its deadline")
+                    .isNegative();
+        }
+
+        payer.signed(TRANSFERS, transfer(north.customer, south.customer, "0.01"))
+                .problem("no-route");
+        assertThat(balances(south.out)).containsExactly("400.00");
     }
 
     @Test
@@ -1096,7 +1131,7 @@ class InterbankIT extends GatewayFixture {
         var unpaid = new TransactionBody(
                 fair.networkTag(), fair.id(), reserve, List.of(south.key), fair.operations(), Bytes.EMPTY);
 
-        Reply signed = ask(south.caller("thief --may route"), south.key, unpaid);
+        Reply signed = ask(south.caller("thief --may route --unlimited"), south.key, unpaid);
         south.terminal.run("account rekey %d --owner route", reserve).done();
         if (signed.status() == 200) {
             byte[] bytes =
@@ -1263,6 +1298,69 @@ class InterbankIT extends GatewayFixture {
             signAsNorth(terms).wasBadInput("is not a netting");
         }
         signAsNorth(handBack + "," + difference).done();
+    }
+
+    @Test
+    void aBankConsentsToOneAccountBySigningItsOpeningWithTheRightToIssue() throws IOException {
+        north.terminal.run("asset restrict " + north.asset).done();
+        south.terminal.run("account open --asset " + north.asset).wasBadInput(north.asset + " is restricted");
+        Files.writeString(
+                south.terminal.dir().resolve("accounts.csv"), "serial,asset,balance\n900000," + north.asset + ",0\n");
+        south.terminal
+                .run("account import ~/accounts.csv")
+                .wasStoppedInDoubt("asset consent give " + north.asset + " --member 41");
+        south.terminal
+                .run("account open --asset %s --draft ~/opening.json", north.asset)
+                .done();
+        var request = Map.of(
+                "draft", JsonMapper.shared().readTree(south.terminal.dir().resolve("opening.json")));
+
+        north.caller("onboarding --may open --unlimited")
+                .signed("/v1/drafts/sign", request)
+                .problem("not-granted");
+        JsonNode consented = north.caller("treasury --may open,issue --unlimited")
+                .signed("/v1/drafts/sign", request)
+                .ok();
+        JsonNode signed = south.caller("onboarding --may open --unlimited")
+                .signed("/v1/drafts/sign", Map.of("draft", consented.get("draft")))
+                .ok();
+        Files.writeString(
+                south.terminal.dir().resolve("signed.json"), signed.get("draft").toString());
+        south.terminal.run("trade submit ~/signed.json").done();
+
+        south.terminal.run("account open --asset " + north.asset).wasBadInput(north.asset + " is restricted");
+        north.terminal.run("asset unrestrict " + north.asset).done();
+        south.terminal.run("account open --asset " + north.asset).done();
+    }
+
+    @Test
+    void anIssuerStopsARouteByItsFreezeOrItsWithdrawalAndTheMoneyStillComesBack() throws IOException {
+        aDayOfPayments("100.00");
+        String drafting = "netting draft %1$s/scheme.json --out %1$s/net.json".formatted(dir);
+
+        north.terminal.run("account freeze " + south.in).done();
+        south.terminal.run("account thaw " + south.in).done();
+        south.terminal.run("account thaw --as-issuer " + south.in).wasBadInput("does not have the key");
+        north.pay(south.customer, "1.00", "").wasBadInput("is frozen by the issuer");
+        demo().run(drafting).wasBadInput("account %d of member 41 is frozen by the issuer".formatted(south.in));
+        assertThat(south.terminal
+                        .run("account show " + south.in)
+                        .done()
+                        .get("frozen_by_issuer")
+                        .asBoolean())
+                .isTrue();
+
+        north.terminal.run("account thaw " + south.in).done();
+        north.terminal.run("asset consent withdraw %s --member 41", north.asset).done();
+        north.pay(south.customer, "1.00", "").wasBadInput("lacks the consent of the issuer");
+        demo().run(drafting).done();
+        for (Bank bank : List.of(north, south)) {
+            bank.terminal
+                    .run("netting sign %1$s/scheme.json %1$s/net.json", dir)
+                    .done();
+        }
+        submit("net").done();
+        assertThat(balances(south.in)).containsExactly("0.00");
     }
 
     /** North's customer pays 300.00 and South's 250.00. Returns the banks' accounts at the exchange. */

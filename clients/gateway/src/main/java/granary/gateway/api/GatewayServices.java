@@ -2,6 +2,7 @@ package granary.gateway.api;
 
 import granary.client.GranaryClient;
 import granary.client.trade.ProofBundle;
+import granary.gateway.access.DailyLimits;
 import granary.gateway.http.ApiCall;
 import granary.gateway.http.Problem;
 import granary.gateway.keys.KeyLogs;
@@ -16,12 +17,14 @@ import granary.runtime.ClientRuntime;
  * The ledger client, the key logs and the other services that all HTTP routes share.
  *
  * @param member the member as which the gateway connects, with {@code clientKey}
+ * @param payerClient reads payers' accounts, with a thread and links of its own, and so waits behind neither receipts nor callers' reads
  */
 public record GatewayServices(
         ClientRuntime runtime,
         int member,
         Signer clientKey,
         GranaryClient client,
+        GranaryClient payerClient,
         KeyLogs keys,
         RequestKeys requestKeys,
         Receipts receipts,
@@ -42,7 +45,19 @@ public record GatewayServices(
 
     ProofBundle proofBundle(ApiCall call) {
         ProofBundle whole = ProofBundle.from(genesis(), client, call::timeLeft);
-        return new ProofBundle(genesis(), whole::epoch, key -> call.grant().requireNoOthersHold(whole.proofOf(key)));
+        // An error about a return tells of the entry, so the token must be one that may read it.
+        return new ProofBundle(
+                genesis(),
+                whole::epoch,
+                key -> call.grant().requireNoOthersHold(whole.proofOf(key)),
+                (account, sequence) -> {
+                    call.grant().requireAccount(account.number());
+                    return whole.entry(account, sequence);
+                });
+    }
+
+    DailyLimits dailyLimits(ApiCall call) {
+        return call.dailyLimits(genesis().timing());
     }
 
     int memberNumbered(long number) {

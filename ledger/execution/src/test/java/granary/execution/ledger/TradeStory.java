@@ -7,6 +7,7 @@ import granary.protocol.chain.VoteCertificate;
 import granary.protocol.codec.Bytes;
 import granary.protocol.crypto.CommitteeSignatures;
 import granary.protocol.crypto.Ed25519;
+import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.MerkleTree;
 import granary.protocol.crypto.PublicKey;
 import granary.protocol.crypto.Signer;
@@ -24,8 +25,10 @@ import granary.protocol.state.Seal;
 import granary.protocol.transaction.AccountStatus;
 import granary.protocol.transaction.AssetId;
 import granary.protocol.transaction.Authorisation;
+import granary.protocol.transaction.Consent;
 import granary.protocol.transaction.Goods;
 import granary.protocol.transaction.HoldId;
+import granary.protocol.transaction.IssuerPowers;
 import granary.protocol.transaction.Keyring;
 import granary.protocol.transaction.Operation;
 import granary.protocol.transaction.Operation.DefineAsset;
@@ -39,6 +42,8 @@ import granary.protocol.transaction.Operation.ReleaseHold;
 import granary.protocol.transaction.Operation.SetStatus;
 import granary.protocol.transaction.Operation.Transfer;
 import granary.protocol.transaction.Origins;
+import granary.protocol.transaction.PaymentEvidence;
+import granary.protocol.transaction.Ticket;
 import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionBody;
 import granary.protocol.transaction.TransactionId;
@@ -50,19 +55,21 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** A short history, truly signed and run by the real ledger, on the network of the published vectors. */
+/** A short history, truly signed and run by the real ledger, on the network of the published vectors. In version 3 it goes on to what that version adds. */
 final class TradeStory {
     static final Path VECTORS = Path.of("../..", "docs", "vectors");
     static final AssetId CASH = new AssetId(0, "USD");
     static final AssetId WHEAT = new AssetId(0, "HRW-2.2026");
+    static final AssetId EUROS = new AssetId(0, "EUR");
     static final long BUYER_CASH = 5;
     static final long SELLER_CASH = 6;
     static final long SELLER_WHEAT = 7;
     static final long BUYER_WHEAT = 8;
 
-    final Genesis genesis = GenesisFile.read(VECTORS.resolve("genesis.json"));
-    final Verifier verifier = new Verifier(genesis, Ed25519.SCHEME);
+    final Genesis genesis;
+    final Verifier verifier;
     final List<Transaction> transactions = new ArrayList<>();
     final List<ExecutedBlock> blocks = new ArrayList<>();
     final Ledger ledger;
@@ -70,7 +77,9 @@ final class TradeStory {
     final HoldId lien;
     final Seal seal;
 
-    TradeStory() {
+    TradeStory(int version) {
+        genesis = GenesisFile.read(VECTORS.resolve("genesis.json")).atVersion(version);
+        verifier = new Verifier(genesis, Ed25519.SCHEME);
         ledger = Ledger.open(
                 genesis,
                 OpeningAccounts.of(
@@ -108,7 +117,28 @@ final class TradeStory {
                         new Redeem(CASH, SELLER_CASH, 25_000),
                         new Rekey(SELLER_CASH, keys(2, "seller", "seller:1"))),
                 sign(Origins.ofMember(0), List.of("member:0"), new SetStatus(4, AccountStatus.FROZEN)));
+        if (version >= 3) {
+            useThirdVersion();
+        }
         seal = seal(ledger.head());
+    }
+
+    private void useThirdVersion() {
+        var ticket = new Ticket(Hash.ZERO, genesis.createdMillis() + 3_600_000, List.of(2L, 3L));
+        run(sign(2, List.of("account:2"), ticket, new Transfer(2, 3, 5)));
+        run(
+                sign(
+                        0,
+                        List.of("account:0", "member:0"),
+                        new DefineAsset(EUROS, new Goods.Currency("euro", 2), 0, IssuerPowers.CONSENT_AND_FREEZE),
+                        new DefineAsset(new AssetId(0, "CHF"), new Goods.Currency("franc", 2), 0, IssuerPowers.FREEZE),
+                        new OpenAccount(9, EUROS, keys(1, "seller")),
+                        new Operation.SetRestricted(EUROS, false),
+                        new Operation.SetAccountConsent(EUROS, 9, Consent.WITHDRAWN),
+                        new Operation.SetIssuerFreeze(EUROS, 9, true)),
+                sign(0, List.of("account:0"), new Operation.SetMemberConsent(EUROS, 1, Consent.GIVEN)));
+        Seal earlier = seal(ledger.head());
+        run(sign(3, List.of("account:3"), Fixture.returnOf(blocks, 4, 1, 2, earlier.executors(), genesis)));
     }
 
     Receipt receipt(int height, int position) {
@@ -125,18 +155,52 @@ final class TradeStory {
         return ledger.register().prove(key);
     }
 
+    /** The account truly signs a return whose executors have signed something else. */
+    Transaction withForgedWitness(Operation.Return back) {
+        byte[] attested = back.evidence().attested().array().clone();
+        attested[attested.length - 1] ^= 1;
+        var forged = new Operation.Return(
+                back.from(),
+                back.to(),
+                back.amount(),
+                back.payment(),
+                back.sequence(),
+                new PaymentEvidence(
+                        back.evidence().paths(),
+                        Bytes.wrap(attested),
+                        back.evidence().witnesses()));
+        TransactionBody truth = transactions.getLast().body();
+        return Transaction.signAlone(
+                genesis,
+                new TransactionBody(
+                        truth.networkTag(), truth.id(), truth.origin(), truth.signers(), List.of(forged), Bytes.EMPTY),
+                key("account:" + back.from()));
+    }
+
     private void run(Transaction... inBlock) {
         BlockHeader header = Fixture.after(ledger.head().header(), ledger.head().timeMillis() + 1000);
         blocks.add(ledger.apply(header, List.of(inBlock)));
     }
 
     private Transaction sign(long origin, List<String> signers, Operation... operations) {
+        return sign(origin, signers, null, operations);
+    }
+
+    private Transaction sign(long origin, List<String> signers, @Nullable Ticket ticket, Operation... operations) {
         var id = new TransactionId(genesis.createdMillis() << 16 | 0x7000, 1L << 63 | transactions.size());
         List<PublicKey> keys =
                 signers.stream().map(name -> key(name).publicKey()).toList();
         String reference = operations.length > 1 ? "Contract 4471, café" : "";
         var body = new TransactionBody(
-                TransactionBody.networkTag(genesis), id, origin, keys, List.of(operations), reference, Bytes.EMPTY);
+                TransactionBody.networkTag(genesis),
+                id,
+                origin,
+                keys,
+                List.of(operations),
+                reference,
+                Bytes.EMPTY,
+                null,
+                ticket);
         transactions.add(Transaction.of(
                 body,
                 signers.stream()

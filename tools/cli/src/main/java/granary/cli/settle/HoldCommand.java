@@ -44,7 +44,8 @@ import tools.jackson.databind.node.ObjectNode;
             HoldCommand.Place.class,
             HoldCommand.Post.class,
             HoldCommand.Release.class,
-            HoldCommand.Show.class
+            HoldCommand.Show.class,
+            ListCommands.Holds.class
         })
 public final class HoldCommand extends BaseCommand {
     private static final String HOLD = "The hold, as 'hold place' printed it.";
@@ -209,10 +210,12 @@ public final class HoldCommand extends BaseCommand {
                     .put("remaining", Amounts.format(hold.remaining(), scale))
                     .put("height", height);
             json.remove("type");
+            proofBundle.asset(asset).powers().names().forEach(json.putArray("issuer_powers")::add);
             boolean expires = terms.expiresMillis() != Operation.PlaceHold.NEVER;
             var table = new TextTable()
                     .row("Hold", hold.id())
                     .row("State", hold.state())
+                    .row("Issuer's powers", AssetCommand.powersInWords(proofBundle.asset(asset)))
                     .row(
                             "Left",
                             "%s of %s %s"
