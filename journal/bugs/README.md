@@ -605,6 +605,7 @@ Each file says how its bug showed, what caused it, how it was fixed, what that c
 | [B2709](B2709-follow-piled-up-sessions.md) | `follow` used up a database's connections | fixed |
 | [B2710](B2710-settings-only-in-simplest-form.md) | A volume with `fsGroup`, and a password file with two hosts, did not work | fixed |
 | [B2711](B2711-a-mistyped-option-may-have-paid.md) | `pay` with a mistyped option said that it may have paid | fixed |
+| [B2712](B2712-lagging-executor-received-everything-twice.md) | An executor that had fallen behind on a busy link never caught up | fixed |
 | [B2713](B2713-a-newcomer-counted-itself.md) | A restarted newcomer to ordering was ready below the tip | fixed |
 | [B2730](B2730-a-chicago-evening-was-booked-next-day.md) | A `camt.053` booked a Chicago evening on the next day | fixed |
 | [B2745](B2745-hedges-went-to-silent-peers.md) | A snapshot's hedges went from one silent peer to the next, and then filled the link | fixed |
