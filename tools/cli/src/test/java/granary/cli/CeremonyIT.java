@@ -114,6 +114,10 @@ class CeremonyIT {
                 .contains("TRIAL");
         assertThat(root.resolve("public/genesis.json")).content().contains("\"trial\" : true", offline);
         assertThat(root.resolve("bank.governance.key")).doesNotExist();
+        assertThat(new Terminal(root)
+                        .offline("verify ~/assets.csv --genesis ~/public/genesis.json")
+                        .err())
+                .contains("TRIAL");
     }
 
     private void holdCeremony() throws IOException {

@@ -8,6 +8,7 @@ import granary.client.file.FileVerdict;
 import granary.client.file.HandoverFile;
 import granary.client.file.ProofFile;
 import granary.client.trade.SafeText;
+import granary.member.ceremony.GenesisSummary;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.genesis.GenesisFile;
 import granary.protocol.verify.Fault;
@@ -67,6 +68,9 @@ final class OfflineCheck {
             BiFunction<String, Verifier, FileVerdict<T>> check,
             BiFunction<T, Verifier, Proven> describe) {
         Verifier known = verifier();
+        if (known.epoch().genesis().isTrial()) {
+            common.progress(GenesisSummary.TRIAL + ".");
+        }
         var shown = new LinkedHashMap<String, Object>();
         return switch (finding(check, known)) {
             case FileVerdict.Genuine<T>(T genuine) -> {
