@@ -215,6 +215,10 @@ class CeremonyIT {
                 List.of("transfer --from 2 --to 0 --amount 1 --key ~/mill/accounts.key", "account freeze 2")) {
             assertThat(granary(command + reader, ExitCode.BAD_INPUT).toString()).contains("observer");
         }
+        for (String command : List.of("charter submit ~/charter.json", "recovery enact ~/recovery.json")) {
+            assertThat(granary(command + " --dir ~/reader", ExitCode.BAD_INPUT).toString())
+                    .contains("observer");
+        }
     }
 
     private void copy(String member, String folder, String... files) throws IOException {

@@ -209,6 +209,7 @@ public final class CharterCommand extends BaseCommand {
         @Override
         public Integer call() {
             try (LedgerAccess ledger = directory.open(common)) {
+                MemberFolder.requireMember(ledger.defaultMember());
                 AmendmentDraft draft = files.stream()
                         .map(file -> AmendmentDraft.read(file, ledger.genesis()))
                         .reduce(AmendmentDraft::and)

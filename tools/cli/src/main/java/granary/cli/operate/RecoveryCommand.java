@@ -227,6 +227,7 @@ public final class RecoveryCommand extends BaseCommand {
         public Integer call() {
             Duration timeout = TimeoutOption.of(timeoutSeconds);
             try (LedgerAccess ledger = directory.open(common)) {
+                MemberFolder.requireMember(ledger.defaultMember());
                 RecoveryDraft draft = files.stream()
                         .map(file -> RecoveryDraft.read(file, ledger.genesis()))
                         .reduce(RecoveryDraft::and)
