@@ -55,6 +55,9 @@ public final class NodeProcess {
         StandardError.detach();
         DefaultLogging.enableInfoLevel();
         NodeId self = identity.self();
+        if (self.layer() == Layer.EXECUTION) {
+            SignatureWarmUp.startEagerly();
+        }
         NodeHost host;
         try {
             ProtocolVersions.require(directory.directory().epoch());

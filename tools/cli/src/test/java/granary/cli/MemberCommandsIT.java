@@ -282,7 +282,7 @@ class MemberCommandsIT {
 
         @Override
         public NodeStatus status() {
-            return NodeStatus.ready(2);
+            return NodeStatus.verifiedAt(2);
         }
 
         @Override
@@ -310,7 +310,7 @@ class MemberCommandsIT {
 
         @Override
         public NodeStatus status() {
-            return NodeStatus.ready(1);
+            return NodeStatus.verifiedAt(1);
         }
 
         @Override

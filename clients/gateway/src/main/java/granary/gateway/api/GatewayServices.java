@@ -2,6 +2,7 @@ package granary.gateway.api;
 
 import granary.client.GranaryClient;
 import granary.client.trade.ProofBundle;
+import granary.gateway.access.DailyLimits;
 import granary.gateway.http.ApiCall;
 import granary.gateway.http.Problem;
 import granary.gateway.keys.KeyLogs;
@@ -44,7 +45,19 @@ public record GatewayServices(
 
     ProofBundle proofBundle(ApiCall call) {
         ProofBundle whole = ProofBundle.from(genesis(), client, call::timeLeft);
-        return new ProofBundle(genesis(), whole::epoch, key -> call.grant().requireNoOthersHold(whole.proofOf(key)));
+        // An error about a return tells of the entry, so the token must be one that may read it.
+        return new ProofBundle(
+                genesis(),
+                whole::epoch,
+                key -> call.grant().requireNoOthersHold(whole.proofOf(key)),
+                (account, sequence) -> {
+                    call.grant().requireAccount(account.number());
+                    return whole.entry(account, sequence);
+                });
+    }
+
+    DailyLimits dailyLimits(ApiCall call) {
+        return call.dailyLimits(genesis().timing());
     }
 
     int memberNumbered(long number) {

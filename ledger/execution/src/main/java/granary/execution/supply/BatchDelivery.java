@@ -26,6 +26,7 @@ final class BatchDelivery {
     CertifiedBatch certified;
 
     long orderedMillis;
+    long blockMillis;
 
     /** Whether {@link EarlyFetcher} has begun to fetch the batch, and has not got it. */
     boolean lacksPieces;

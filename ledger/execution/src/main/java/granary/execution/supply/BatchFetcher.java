@@ -20,16 +20,24 @@ import granary.protocol.follow.PieceFetcher;
 import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
+import granary.protocol.genesis.ProtocolVersions;
 import granary.protocol.message.StorageMessage.Forwarded;
+import granary.protocol.message.StorageMessage.PauseForwarding;
 import granary.protocol.message.StorageMessage.Pieces;
+import granary.protocol.message.StorageMessage.PiecesAnswer;
 import granary.protocol.message.StorageMessage.Store;
 import granary.protocol.port.Host;
 import granary.protocol.request.Priority;
+import granary.protocol.verify.FetchedBatch;
 import granary.protocol.verify.Verifier;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Fetches and verifies the transactions of certified batches, and trusts no storage node. Most batches are checked
@@ -37,11 +45,22 @@ import java.util.SortedMap;
  * Forwarded pieces are kept until their batch has a verdict, so that a forgery among them costs no round trip.
  */
 final class BatchFetcher implements EarlyFetcher.Owner {
+    /** The batches of a block this old are fetched together, since no forwarded piece of them is still on its way. */
+    private static final long MISSED_MILLIS = 1000;
+
+    /** An executor that is behind expects a forwarded piece's batch in a block of at most this long after the piece arrived. */
+    private static final long ORDERED_WITHIN_MILLIS = 2000;
+
     private final Host host;
     private final EvidenceStore evidenceStore;
     private final ExecutionQueue.Listener listener;
     private final PieceFetcher fetcher;
+
+    /** This fetches instead while a missed block still awaits a batch, since every answer then queues behind that block's. */
+    private final PieceFetcher backlog;
+
     private final ForwardedPieces forwarded;
+    private final LateForwarders lateForwarders;
     private final PrefetchBudget prefetch;
     private final BatchChecker checker;
     private final EarlyFetcher earlyFetcher;
@@ -61,8 +80,10 @@ final class BatchFetcher implements EarlyFetcher.Owner {
         this.listener = listener;
         epoch = verifier.epoch();
         fetcher = priority == Priority.LIVE ? new PieceFetcher(verifier, host) : PieceFetcher.forRepair(verifier, host);
+        backlog = priority == Priority.LIVE ? PieceFetcher.forBacklog(verifier, host) : fetcher;
         forwarded =
                 new ForwardedPieces(verifier.batches().code(), epoch.storage().faults(), epoch.capacity());
+        lateForwarders = new LateForwarders(host.clock());
         prefetch = new PrefetchBudget(verifier.epoch(), host.clock());
         checker = new BatchChecker(verifier, host.workers(), this::onChecked);
         earlyFetcher = new EarlyFetcher(verifier, host, forwarded, prefetch, this);
@@ -70,11 +91,15 @@ final class BatchFetcher implements EarlyFetcher.Owner {
 
     void enter(Verifier next) {
         epoch = next.epoch();
-        fetcher.enter(next);
+        fetchers().forEach(each -> each.enter(next));
         prefetch.enter(epoch);
         forwarded.sizeFor(epoch.capacity());
         checker.enter(next);
         earlyFetcher.enter(next);
+    }
+
+    void connected(Peer peer) {
+        backlog.connected(peer);
     }
 
     void onNotarized(Block block) {
@@ -98,8 +123,15 @@ final class BatchFetcher implements EarlyFetcher.Owner {
     }
 
     /** The caller has checked the certificate that these batches come from. */
-    List<BatchDelivery> deliver(List<CertifiedBatch> batches) {
-        List<BatchDelivery> deliveries = batches.stream().map(this::deliver).toList();
+    List<BatchDelivery> deliver(BlockHeader block, List<CertifiedBatch> batches) {
+        boolean inBulk = isMissed(block.timeMillis()) && epoch.version() >= ProtocolVersions.THIRD;
+        var missed = new ArrayList<CertifiedBatch>();
+        List<BatchDelivery> deliveries = batches.stream()
+                .map(batch -> deliver(batch, block.timeMillis(), inBulk ? missed : null))
+                .toList();
+        if (!missed.isEmpty()) {
+            backlog.fetchAll(missed, fetched -> fetched.forEach(this::onFetched));
+        }
         checker.dispatch();
         return deliveries;
     }
@@ -111,22 +143,38 @@ final class BatchFetcher implements EarlyFetcher.Owner {
     }
 
     void abandonAll() {
-        awaited.keySet().forEach(fetcher::cancel);
+        fetchers().forEach(PieceFetcher::cancelAll);
         awaited.clear();
         checker.forgetOrdered();
     }
 
-    void receive(Peer holder, Pieces answer) {
-        fetcher.receive(holder, answer);
+    void receive(Peer holder, PiecesAnswer answer) {
+        fetchers().forEach(each -> each.receive(holder, answer));
         earlyFetcher.receive(holder, answer);
         checker.dispatch();
     }
 
-    void receive(NodeId holder, Forwarded message, boolean mayCheckAhead) {
+    void receive(NodeId holder, Forwarded message, boolean isBehind) {
         if (prefetch.listensTo(holder)) {
-            message.pieces().forEach(store -> keep(holder, store, mayCheckAhead));
+            protectPieces(isBehind);
+            message.pieces().forEach(store -> keep(holder, store, !isBehind));
             checker.dispatch();
         }
+    }
+
+    /** A piece that finds no room, or comes too late, is fetched as well, so the link would carry it twice. */
+    void pauseUselessForwarding(boolean isBehind) {
+        protectPieces(isBehind);
+        var useless = new TreeSet<>(forwarded.fullHolders());
+        useless.addAll(lateForwarders.holders());
+        if (!useless.isEmpty() && epoch.version() >= ProtocolVersions.THIRD) {
+            host.network().sendToAll(useless, new PauseForwarding());
+        }
+    }
+
+    /** At the tip nothing is protected, since the piece that has waited longest is then the least likely to be ordered. */
+    private void protectPieces(boolean isBehind) {
+        forwarded.needThoseAfter(isBehind ? prefetch.ledgerMillis() - ORDERED_WITHIN_MILLIS : Long.MAX_VALUE);
     }
 
     @Override
@@ -135,24 +183,38 @@ final class BatchFetcher implements EarlyFetcher.Owner {
         var _ = checker.withdraw(batch);
     }
 
+    private boolean isMissed(long blockMillis) {
+        return host.clock().wallMillis() - blockMillis > MISSED_MILLIS;
+    }
+
+    private Stream<PieceFetcher> fetchers() {
+        return Stream.of(fetcher, backlog).distinct();
+    }
+
     private void keep(NodeId holder, Store store, boolean mayCheckAhead) {
         BatchHeader header = store.signedHeader().header();
         Hash batch = header.id();
+        lateForwarders.onPiece(holder, prefetch.isOrdered(batch));
         if (awaited.containsKey(batch)) {
-            fetcher.receive(holder, new Pieces(batch, List.of(store.piece())));
+            fetchers().forEach(each -> each.receive(holder, new Pieces(batch, List.of(store.piece()))));
         } else if (prefetch.isChecking(batch)) {
-            forwarded.keep(holder, batch, store);
+            forwarded.keep(holder, batch, store, host.clock().wallMillis());
         } else if (prefetch.wants(batch, header)) {
-            earlyFetcher.onForwarded(holder, batch, store.signedHeader());
+            if (mayCheckAhead) {
+                earlyFetcher.onForwarded(holder, batch, store.signedHeader());
+            }
             BatchDelivery delivery =
-                    forwarded.keep(holder, batch, store) && mayCheckAhead ? prefetch.admit(batch, header) : null;
+                    forwarded.keep(holder, batch, store, host.clock().wallMillis()) && mayCheckAhead
+                            ? prefetch.admit(batch, header)
+                            : null;
             if (delivery != null) {
                 checker.add(new Unordered(delivery, store.signedHeader(), holder, forwarded.copyOf(batch)));
             }
         }
     }
 
-    private BatchDelivery deliver(CertifiedBatch certified) {
+    /** A batch of which no piece is at hand is only added to {@code missed}, if there is such a list. */
+    private BatchDelivery deliver(CertifiedBatch certified, long blockMillis, @Nullable List<CertifiedBatch> missed) {
         Hash batch = certified.id();
         BatchDelivery shared = awaited.get(batch);
         if (shared != null) {
@@ -161,6 +223,7 @@ final class BatchFetcher implements EarlyFetcher.Owner {
         BatchDelivery early = prefetch.claim(batch, certified.header());
         BatchDelivery delivery = early == null ? new BatchDelivery(batch) : early;
         delivery.certified = certified;
+        delivery.blockMillis = blockMillis;
         if (delivery.transactions == null) {
             delivery.orderedMillis = host.clock().steadyMillis();
             awaited.put(batch, delivery);
@@ -168,7 +231,12 @@ final class BatchFetcher implements EarlyFetcher.Owner {
             if (unbegun != null || early == null || early.lacksPieces) {
                 earlyFetcher.cancel(batch);
                 host.monitor().count("batches_not_prefetched", 1);
-                checkOrFetch(delivery, certified, unbegun == null ? forwarded.copyOf(batch) : unbegun.pieces());
+                SortedMap<NodeId, Piece> atHand = unbegun == null ? forwarded.copyOf(batch) : unbegun.pieces();
+                if (missed != null && atHand.isEmpty()) {
+                    missed.add(certified);
+                } else {
+                    checkOrFetch(delivery, certified, atHand);
+                }
             }
         }
         return delivery;
@@ -189,8 +257,19 @@ final class BatchFetcher implements EarlyFetcher.Owner {
     private void fetch(BatchDelivery delivery, CertifiedBatch certified, SortedMap<NodeId, Piece> fromCheck) {
         SortedMap<NodeId, Piece> atHand = forwarded.take(delivery.batch);
         atHand.putAll(fromCheck);
-        fetcher.fetch(
-                certified, atHand, pieces -> checker.add(new Ordered(delivery, certified.signedHeader(), pieces)));
+        boolean hasBacklog = isMissed(awaited.values().iterator().next().blockMillis);
+        (hasBacklog ? backlog : fetcher)
+                .fetch(
+                        certified,
+                        atHand,
+                        pieces -> checker.add(new Ordered(delivery, certified.signedHeader(), pieces)));
+    }
+
+    private void onFetched(FetchedBatch batch) {
+        BatchDelivery delivery = awaited.get(batch.signed().header().id());
+        if (delivery != null) {
+            checker.add(new Ordered(delivery, batch.signed(), batch.pieces()));
+        }
     }
 
     private void onChecked(List<Checked> verdicts) {

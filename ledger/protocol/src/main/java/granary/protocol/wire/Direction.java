@@ -54,13 +54,15 @@ public record Direction(End from, End to) {
     private boolean carriesStorage(Envelope envelope) {
         return switch (envelope.getStorage().getKindCase()) {
             case STORE, PIECES_OFFERED -> is(End.MEMBER, End.HOLDER) || is(End.HOLDER, End.HOLDER);
-            case STRIPE_REQUEST, STRIPE_PIECES, REPAIRING -> is(End.HOLDER, End.HOLDER);
+            case REPAIRING -> is(End.HOLDER, End.HOLDER);
+            case STRIPE_REQUEST -> is(End.HOLDER, End.HOLDER) || is(End.EXECUTOR, End.HOLDER);
+            case STRIPE_PIECES -> is(End.HOLDER, End.HOLDER) || is(End.HOLDER, End.EXECUTOR);
             case PIECES_WANTED -> from == End.HOLDER;
             case ACKNOWLEDGED -> is(End.HOLDER, End.ORDERER);
-            case SIGN_ALONE -> is(End.ORDERER, End.HOLDER);
+            case SIGN_ALONE, DEFER_ACKNOWLEDGEMENTS -> is(End.ORDERER, End.HOLDER);
             case FORWARDED -> is(End.HOLDER, End.EXECUTOR);
             case PIECES -> (from == End.HOLDER && to != End.ORDERER) || is(End.EXECUTOR, End.HOLDER);
-            case SEALED -> is(End.EXECUTOR, End.HOLDER);
+            case SEALED, PAUSE_FORWARDING -> is(End.EXECUTOR, End.HOLDER);
             case PIECE_REQUEST, SEAL_REQUEST, LANE_SUSPENDED, LANE_SHARED, KIND_NOT_SET -> true;
         };
     }
@@ -85,9 +87,9 @@ public record Direction(End from, End to) {
         return switch (envelope.getClient().getKindCase()) {
             case SUBMIT -> to != End.ORDERER;
             case ORDERED -> is(End.HOLDER, End.MEMBER);
-            case WATCH -> is(End.MEMBER, End.EXECUTOR);
-            case OUTCOMES, FOUND, FEED, CHAIN, REFUSALS, KEY_USES -> is(End.EXECUTOR, End.MEMBER);
-            case READ, LOOKUP, FEED_REQUEST, CHAIN_REQUEST, REFUSALS_REQUEST, KEY_LOG_REQUEST -> true;
+            case WATCH, LIST_REQUEST, LEAVES_REQUEST -> is(End.MEMBER, End.EXECUTOR);
+            case OUTCOMES, FOUND, FEED, CHAIN, REFUSALS, KEY_USES, SPAN, LISTED, LEAVES -> is(End.EXECUTOR, End.MEMBER);
+            case READ, LOOKUP, FEED_REQUEST, CHAIN_REQUEST, REFUSALS_REQUEST, KEY_LOG_REQUEST, SPAN_REQUEST -> true;
             case ABSENT, DISPLACED, NOT_INDEXED, KIND_NOT_SET -> true;
         };
     }

@@ -51,7 +51,9 @@ final class RocksSettings implements AutoCloseable {
                 .setAllowFAllocate(false)
                 .setMaxBgErrorResumeCount(0)
                 .setWriteBufferSize(staggered((large ? 64 : 8) * MIB))
-                .setMaxWriteBufferNumber(3)
+                // Writes stop when all buffers wait for a flush, and a holder of a small committee fills eight a
+                // second.
+                .setMaxWriteBufferNumber(large ? 3 : 12)
                 // Both column families flush together, or an old log could hold the only copy of a write and be lost
                 // unnoticed.
                 .setAtomicFlush(true)
@@ -73,6 +75,10 @@ final class RocksSettings implements AutoCloseable {
                 .setMaxBackgroundJobs(large ? 4 : 2)
                 .setMaxFileOpeningThreads(1)
                 .setMaxOpenFiles(512)
+                // An executor's start reads gigabytes of neighbouring values, so the system may read ahead where it
+                // sees
+                // that pattern. See journal/executor-start.md.
+                .setAdviseRandomOnOpen(!large)
                 .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
                 .setKeepLogFileNum(2)
                 .setMaxLogFileSize(MIB)

@@ -6,6 +6,8 @@ import granary.protocol.genesis.Peer;
 import granary.protocol.limit.PeerRate;
 import granary.protocol.message.StorageMessage.PieceRequest;
 import granary.protocol.message.StorageMessage.Pieces;
+import granary.protocol.message.StorageMessage.PiecesAnswer;
+import granary.protocol.message.StorageMessage.PiecesQuery;
 import granary.protocol.message.StorageMessage.StripePieces;
 import granary.protocol.message.StorageMessage.StripeRequest;
 import granary.protocol.port.Disk;
@@ -31,7 +33,6 @@ import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.Function;
 
 /**
  * Serves pieces to executors, repairing nodes and members, whatever state this node is in. A piece carries its own
@@ -46,22 +47,26 @@ public final class PieceServer {
     private static final int BYTES_PER_TASK = 2 << 20;
     /** A request costs this much beyond its bytes, so that asking for tiny or unknown pieces is not free. */
     private static final int REQUEST_COST_BYTES = 1024;
-    /** The requests for many pieces that one repairing node may have waiting for the disk. */
+    /** The requests for many pieces that one reader may have waiting for the disk. */
     private static final int MAX_STRIPES_WAITING_EACH = 32;
+    /** The requests for many pieces that one task answers. Each may name only a few. */
+    private static final int STRIPES_PER_TASK = 4;
     /** Each piece in such a request costs this much beyond its bytes. */
     private static final int STRIPE_PIECE_COST_BYTES = 512;
+
+    /** The queues of one kind of reader, for the pieces of one batch and of many. They share a rate. */
+    private record Readers(Responder<BatchKey> ofOne, Responder<StripeRequest> ofMany) {}
 
     private final Host host;
     private final Disk disk;
     private final PieceCache cache;
     private final Packs packs;
     private final VolumeCatalogue catalogue;
-    private final Responder<BatchKey> executors;
+    private final Readers executors;
     /** For executors that ask for expired batches, and so are replaying. */
-    private final Responder<BatchKey> replayers;
+    private final Readers replayers;
 
-    private final Responder<BatchKey> repairers;
-    private final Responder<StripeRequest> stripes;
+    private final Readers repairers;
     private final Responder<BatchKey> members;
 
     /**
@@ -84,39 +89,55 @@ public final class PieceServer {
         this.disk = disk;
         this.cache = cache;
         long scale = Math.max(1, 20 / epoch.piecesNeeded());
-        BiFunction<Priority, PeerRate, Responder<BatchKey>> responder = (priority, rate) -> new Responder<>(
-                host,
-                new Responder.Limits(priority, rate, MAX_WAITING_EACH, READS_PER_TASK),
-                syncsAreWaiting,
-                new Reads());
+        BiFunction<Priority, PeerRate, Readers> readers = (priority, rate) -> new Readers(
+                responder(priority, rate, syncsAreWaiting),
+                new Responder<>(
+                        host,
+                        new Responder.Limits(priority, rate, MAX_STRIPES_WAITING_EACH, STRIPES_PER_TASK),
+                        syncsAreWaiting,
+                        new Reads<>(
+                                this::readStripe,
+                                (request, millis) ->
+                                        new StripePieces(request.request(), Collections.emptySortedMap(), millis))));
         var executorsRate = new PieceReadRates(host.clock(), scale * 16_000_000, scale * 64_000_000);
-        executors = responder.apply(Priority.LIVE, executorsRate);
-        replayers = responder.apply(Priority.CATCHING_UP, executorsRate);
-        var repairersRate = new PieceReadRates(host.clock(), scale * 8_000_000, scale * 96_000_000);
-        repairers = responder.apply(Priority.CATCHING_UP, repairersRate);
-        stripes = new Responder<>(
-                host,
-                new Responder.Limits(Priority.CATCHING_UP, repairersRate, MAX_STRIPES_WAITING_EACH, 1),
-                syncsAreWaiting,
-                new StripeReads());
-        members = responder.apply(
-                Priority.CATCHING_UP, new PieceReadRates(host.clock(), scale * 8_000_000, scale * 24_000_000));
+        executors = readers.apply(Priority.LIVE, executorsRate);
+        replayers = readers.apply(Priority.CATCHING_UP, executorsRate);
+        repairers = readers.apply(
+                Priority.CATCHING_UP, new PieceReadRates(host.clock(), scale * 8_000_000, scale * 96_000_000));
+        members = responder(
+                Priority.CATCHING_UP,
+                new PieceReadRates(host.clock(), scale * 8_000_000, scale * 24_000_000),
+                syncsAreWaiting);
     }
 
     public void onRequest(Peer reader, PieceRequest request) {
         var key = new BatchKey(request.expiryMillis(), request.batch());
         switch (Direction.End.of(reader)) {
             case MEMBER -> serve(members, reader, key);
-            case HOLDER -> serve(repairers, reader, key);
-            case EXECUTOR ->
-                serve(request.expiryMillis() < host.clock().wallMillis() ? replayers : executors, reader, key);
+            case HOLDER, EXECUTOR -> serve(kindOf(reader, request).ofOne(), reader, key);
             case ORDERER, OUTSIDER -> host.monitor().blame(reader, Fault.UNEXPECTED_MESSAGE);
         }
     }
 
-    /** Links carry such a request only between storage nodes. */
-    public void onRequest(Peer repairer, StripeRequest request) {
-        stripes.submit(repairer, request);
+    /** Links carry such a request only from storage nodes and executors. */
+    public void onRequest(Peer reader, StripeRequest request) {
+        kindOf(reader, request).ofMany().submit(reader, request);
+    }
+
+    private Readers kindOf(Peer node, PiecesQuery query) {
+        if (Direction.End.of(node) != Direction.End.EXECUTOR) {
+            return repairers;
+        }
+        long nowMillis = host.clock().wallMillis();
+        return query.batches().stream().anyMatch(batch -> batch.expiryMillis() < nowMillis) ? replayers : executors;
+    }
+
+    private Responder<BatchKey> responder(Priority priority, PeerRate rate, BooleanSupplier syncsAreWaiting) {
+        return new Responder<>(
+                host,
+                new Responder.Limits(priority, rate, MAX_WAITING_EACH, READS_PER_TASK),
+                syncsAreWaiting,
+                new Reads<>(this::readOne, (key, millis) -> new Pieces(key.batch(), List.of(), millis)));
     }
 
     private void serve(Responder<BatchKey> responder, Peer reader, BatchKey key) {
@@ -128,25 +149,17 @@ public final class PieceServer {
         }
     }
 
-    /** Runs as a task. It may stop early, because the proof of a wrongly coded batch is as large as the batch. */
-    private List<Reply> readSome(List<Asked<BatchKey>> requests, PackReader packed) {
-        var replies = new ArrayList<Reply>();
-        for (long bytes = 0;
-                replies.size() < requests.size() && bytes < BYTES_PER_TASK;
-                bytes += replies.getLast().costBytes()) {
-            BatchKey key = requests.get(replies.size()).request();
-            long costBefore = packed.costBytes();
-            Reply reply = reply(key, read(key, packed));
-            replies.add(new Reply(reply.parts(), reply.costBytes() + packed.costBytes() - costBefore));
-        }
-        return replies;
+    /** Runs as a task. */
+    private Reply readOne(BatchKey key, PackReader packed) {
+        return reply(key, read(key, packed));
     }
 
     /** Runs as a task. It leaves out the pieces that lie beyond what one task may read. */
     private Reply readStripe(StripeRequest request, PackReader packed) {
         var own = new TreeMap<Integer, Piece>();
+        long mostBytes = packed.costBytes() + BYTES_PER_TASK;
         long bytes = REQUEST_COST_BYTES;
-        for (int place = 0; place < request.batches().size() && bytes + packed.costBytes() < BYTES_PER_TASK; place++) {
+        for (int place = 0; place < request.batches().size() && bytes + packed.costBytes() < mostBytes; place++) {
             PieceRequest wanted = request.batches().get(place);
             bytes += STRIPE_PIECE_COST_BYTES;
             for (Piece piece : read(new BatchKey(wanted.expiryMillis(), wanted.batch()), packed)) {
@@ -160,21 +173,7 @@ public final class PieceServer {
             packed.unprovenAt(request.unproven(), request.batches().getFirst().batch())
                     .ifPresent(piece -> own.put(0, piece));
         }
-        return new Reply(List.of(new StripePieces(request.request(), own, 0)), bytes + packed.costBytes());
-    }
-
-    private void inBackground(Function<PackReader, List<Reply>> task, Consumer<List<Reply>> done) {
-        host.workers()
-                .runInBackground(
-                        () -> {
-                            try (PackReader packed = packs.reader()) {
-                                return Map.entry(task.apply(packed), packed.findings());
-                            }
-                        },
-                        result -> {
-                            catalogue.report(result.getValue());
-                            done.accept(result.getKey());
-                        });
+        return new Reply(List.of(new StripePieces(request.request(), own, 0)), bytes);
     }
 
     /** The database comes first, since a piece leaves it only once it is in a pack. */
@@ -195,29 +194,48 @@ public final class PieceServer {
                                 .sum());
     }
 
-    private final class StripeReads implements Responder.Source<StripeRequest> {
-        @Override
-        public void answer(List<Asked<StripeRequest>> requests, Consumer<List<Reply>> done) {
-            inBackground(packed -> List.of(readStripe(requests.getFirst().request(), packed)), done);
+    /** Answers one kind of request from the disk. What the packs' reader spends on a request is added to its reply's cost. */
+    private final class Reads<R> implements Responder.Source<R> {
+        private final BiFunction<R, PackReader, Reply> read;
+        private final BiFunction<R, Integer, PiecesAnswer> refusal;
+
+        Reads(BiFunction<R, PackReader, Reply> read, BiFunction<R, Integer, PiecesAnswer> refusal) {
+            this.read = read;
+            this.refusal = refusal;
         }
 
         @Override
-        public StripePieces busy(StripeRequest request, int waitMillis) {
+        public void answer(List<Asked<R>> requests, Consumer<List<Reply>> done) {
+            host.workers()
+                    .runInBackground(
+                            () -> {
+                                try (PackReader packed = packs.reader()) {
+                                    return Map.entry(readSome(requests, packed), packed.findings());
+                                }
+                            },
+                            result -> {
+                                catalogue.report(result.getValue());
+                                done.accept(result.getKey());
+                            });
+        }
+
+        @Override
+        public PiecesAnswer busy(R request, int waitMillis) {
             host.monitor().count("reads_refused", 1);
-            return new StripePieces(request.request(), Collections.emptySortedMap(), waitMillis);
-        }
-    }
-
-    private final class Reads implements Responder.Source<BatchKey> {
-        @Override
-        public void answer(List<Asked<BatchKey>> requests, Consumer<List<Reply>> done) {
-            inBackground(packed -> readSome(requests, packed), done);
+            return refusal.apply(request, waitMillis);
         }
 
-        @Override
-        public Pieces busy(BatchKey key, int waitMillis) {
-            host.monitor().count("reads_refused", 1);
-            return new Pieces(key.batch(), List.of(), waitMillis);
+        /** Runs as a task. It may stop early, because the proof of a wrongly coded batch is as large as the batch. */
+        private List<Reply> readSome(List<Asked<R>> requests, PackReader packed) {
+            var replies = new ArrayList<Reply>();
+            for (long bytes = 0;
+                    replies.size() < requests.size() && bytes < BYTES_PER_TASK;
+                    bytes += replies.getLast().costBytes()) {
+                long costBefore = packed.costBytes();
+                Reply reply = read.apply(requests.get(replies.size()).request(), packed);
+                replies.add(new Reply(reply.parts(), reply.costBytes() + packed.costBytes() - costBefore));
+            }
+            return replies;
         }
     }
 }

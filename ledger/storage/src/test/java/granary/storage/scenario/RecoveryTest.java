@@ -10,7 +10,7 @@ import granary.protocol.genesis.Layer;
 import granary.protocol.message.ChainMessage;
 import granary.protocol.message.ChainMessage.Blocks;
 import granary.protocol.message.NodeStatus;
-import granary.protocol.message.StorageMessage.Pieces;
+import granary.protocol.message.StorageMessage.PiecesAnswer;
 import granary.testbed.sim.SimDisk;
 import granary.testbed.sim.SimNetwork;
 import granary.testbed.sim.SimNode;
@@ -32,13 +32,18 @@ class RecoveryTest {
         layer.honest().forEach(SimNode::cutPower);
         layer.world.runFor(2 * layer.lifetimeMillis());
         layer.honest().forEach(SimNode::start);
-        layer.honest().forEach(layer::awaitWorking);
+        // A node that had yet to sync a piece never signed for it, and fills that gap only before it is ready.
+        layer.await(
+                () -> layer.honest().stream().allMatch(node -> node.status().state() == NodeStatus.State.REFILLING));
 
         assertThat(List.of(ordered, certified, layer.order(2)))
                 .allMatch(batch -> layer.read(batch).holds());
         assertThat(layer.honest()).allMatch(node -> node.monitor().metric("losses") == 0);
         layer.world.allowWaitsOf(layer.lifetimeMillis() + 7000);
         layer.awaitReady(layer.honest());
+        assertThat(layer.honest())
+                .allMatch(node ->
+                        layer.servesOwnPiece(node, ordered.header()) && layer.servesOwnPiece(node, certified.header()));
     }
 
     @Test
@@ -73,7 +78,7 @@ class RecoveryTest {
             IntStream.range(1, 5).forEach(layer::submitTransfer);
             layer.world.runFor(100);
         }
-        SimNetwork.Rule noPieces = layer.world.links().drop(envelope -> envelope.carries(Pieces.class));
+        SimNetwork.Rule noPieces = layer.world.links().drop(envelope -> envelope.carries(PiecesAnswer.class));
         absent.start();
         layer.await(() -> absent.status().state() == NodeStatus.State.REFILLING);
 
@@ -90,7 +95,7 @@ class RecoveryTest {
         SimNode node = layer.node(5);
         node.crash();
         Certified missed = layer.order(1);
-        SimNetwork.Rule noPieces = layer.world.links().drop(envelope -> envelope.carries(Pieces.class));
+        SimNetwork.Rule noPieces = layer.world.links().drop(envelope -> envelope.carries(PiecesAnswer.class));
         node.start();
         layer.world.runFor(1000);
 
@@ -112,7 +117,7 @@ class RecoveryTest {
         SimNode node = layer.node(1);
         SimDisk.Copy older = empty ? SimDisk.Copy.EMPTY : node.disk().copy();
         Certified promised = HandCut.of(layer, 0).order(layer.honest());
-        SimNetwork.Rule noPieces = layer.world.links().drop(envelope -> envelope.carries(Pieces.class));
+        SimNetwork.Rule noPieces = layer.world.links().drop(envelope -> envelope.carries(PiecesAnswer.class));
         SimNetwork.Rule noBlocks = layer.world
                 .links()
                 .drop(envelope -> envelope.to().equals(node) && envelope.carries(ChainMessage.Blocks.class));
@@ -167,7 +172,7 @@ class RecoveryTest {
         var layer = new StorageLayer(StorageLayer.SMALL, 0);
         SimNode node = layer.node(1);
         HandCut.of(layer, 0).order(layer.honest());
-        layer.world.links().drop(envelope -> envelope.carries(Pieces.class));
+        layer.world.links().drop(envelope -> envelope.carries(PiecesAnswer.class));
         layer.world.links().drop(envelope -> envelope.to().equals(node) && envelope.carries(ChainMessage.Tip.class));
         node.wipe();
         layer.world.runFor(1000);

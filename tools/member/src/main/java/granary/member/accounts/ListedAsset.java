@@ -9,11 +9,13 @@ import granary.protocol.codec.LayoutWriter;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.transaction.AssetId;
 import granary.protocol.transaction.Goods;
+import granary.protocol.transaction.IssuerPowers;
 import granary.protocol.transaction.Operation.DefineAsset;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Locale;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
 
@@ -22,11 +24,13 @@ import java.util.regex.Pattern;
  *
  * @param issuer the serial of the member's account whose keys govern it
  * @param heldByOthers decimal text: how much of it other members' founding accounts are to hold, all together
+ * @param powers what the issuer may ever do to its holders
  */
-public record ListedAsset(String code, Goods goods, long issuer, String heldByOthers) implements Encodable {
+public record ListedAsset(String code, Goods goods, long issuer, String heldByOthers, IssuerPowers powers)
+        implements Encodable {
     private static final CsvTable TABLE = new CsvTable(
             List.of("code", "scale", "issuer"),
-            List.of("currency", "commodity", "grade", "crop_year", "measure", "held_by_others"),
+            List.of("currency", "commodity", "grade", "crop_year", "measure", "held_by_others", "powers"),
             List.of("held_by_others"),
             16,
             true);
@@ -40,9 +44,14 @@ public record ListedAsset(String code, Goods goods, long issuer, String heldByOt
                 "write 'held_by_others' like 0, 1250 or 12.50, with no more decimal places than the asset has");
     }
 
+    /** Lists an asset over whose holders the issuer has no power. */
+    public ListedAsset(String code, Goods goods, long issuer, String heldByOthers) {
+        this(code, goods, issuer, heldByOthers, IssuerPowers.NONE);
+    }
+
     /**
      * Reads {@code code,scale,issuer}, with {@code currency} or else {@code commodity,grade,crop_year,measure}, and
-     * optionally {@code held_by_others}.
+     * optionally {@code held_by_others} and {@code powers}.
      */
     static List<ListedAsset> read(Path file) {
         var assets = new TreeMap<String, ListedAsset>();
@@ -54,7 +63,8 @@ public record ListedAsset(String code, Goods goods, long issuer, String heldByOt
                         row.text("code"),
                         goods(row),
                         row.number("issuer"),
-                        row.text("held_by_others").isEmpty() ? "0" : row.decimal("held_by_others")),
+                        row.text("held_by_others").isEmpty() ? "0" : row.decimal("held_by_others"),
+                        powers(row)),
                 (_, asset) -> MalformedException.require(
                         assets.putIfAbsent(asset.code, asset) == null, "an earlier row has this code"));
         bad.refuseIfAny();
@@ -62,7 +72,8 @@ public record ListedAsset(String code, Goods goods, long issuer, String heldByOt
     }
 
     public DefineAsset definition(int member, int members) {
-        return new DefineAsset(new AssetId(member, code), goods, ListedAccount.numberOf(issuer, member, members));
+        return new DefineAsset(
+                new AssetId(member, code), goods, ListedAccount.numberOf(issuer, member, members), powers);
     }
 
     public BigInteger minorUnitsHeldByOthers() {
@@ -71,7 +82,21 @@ public record ListedAsset(String code, Goods goods, long issuer, String heldByOt
 
     @Override
     public void write(LayoutWriter out) {
-        out.text(code).put(goods).i64(issuer).text(heldByOthers);
+        out.text(code).put(powers).put(goods).i64(issuer).text(heldByOthers);
+    }
+
+    private static IssuerPowers powers(CsvRow row) {
+        String names = row.text("powers").toLowerCase(Locale.ROOT);
+        return names.isEmpty() ? IssuerPowers.NONE : IssuerPowers.named(List.of(names.split(" +")));
+    }
+
+    /** A spreadsheet's no-break space looks like a space, so the message must show it. */
+    private static String name(CsvRow row, String column) {
+        String name = row.text(column);
+        MalformedException.require(
+                name.matches("[ -~]*"),
+                "%s under \"%s\" may have only plain ASCII characters".formatted(SafeText.quoted(name), column));
+        return name;
     }
 
     private static Goods goods(CsvRow row) {
@@ -86,14 +111,5 @@ public record ListedAsset(String code, Goods goods, long issuer, String heldByOt
                         row.smallNumber("crop_year"),
                         name(row, "measure"),
                         row.smallNumber("scale"));
-    }
-
-    /** A spreadsheet's no-break space looks like a space, so the message must show it. */
-    private static String name(CsvRow row, String column) {
-        String name = row.text(column);
-        MalformedException.require(
-                name.matches("[ -~]*"),
-                "%s under \"%s\" may have only plain ASCII characters".formatted(SafeText.quoted(name), column));
-        return name;
     }
 }

@@ -1,11 +1,13 @@
 package granary.execution.ledger.register;
 
+import granary.protocol.crypto.Hash;
 import granary.protocol.register.RecordKey;
 import granary.protocol.transaction.AssetId;
 import granary.protocol.transaction.HoldId;
 import java.util.Arrays;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 
 /**
  * A sorted index from the register's keys to their slots, built as a two-level B+ tree of runs under one directory. For
@@ -62,11 +64,32 @@ public final class KeyIndex {
         }
     }
 
+    /** Visits the slots in rising order of key, from this key or the first above it, for as long as the visitor returns true. */
+    void visitFrom(RecordKey key, IntPredicate visitor) {
+        long rank = rankOf(key);
+        int run = runOf(rank, key);
+        int item = itemsUpTo(run, rank, key);
+        if (item > 0 && keyAt.apply(slotAt(run, item - 1)).equals(key)) {
+            item--;
+        }
+        for (; run < count; run++, item = 0) {
+            for (; item < sizes[run]; item++) {
+                if (!visitor.test(slotAt(run, item))) {
+                    return;
+                }
+            }
+        }
+    }
+
     /** The key must be new. */
     public void add(RecordKey key, int slot) {
         long rank = rankOf(key);
         if (count == 0) {
             insertRun(0, new long[] {rank, slot});
+            return;
+        }
+        if (rank > runs[count - 1][2 * (sizes[count - 1] - 1)]) {
+            append(rank, slot);
             return;
         }
         int run = runOf(rank, key);
@@ -82,6 +105,19 @@ public final class KeyIndex {
         items[2 * item] = rank;
         items[2 * item + 1] = slot;
         firstRanks[run] = items[0];
+    }
+
+    /** Founding accounts come in rising order, and need no search. Their runs are left full, so they take the least memory. */
+    private void append(long rank, int slot) {
+        int run = count - 1;
+        int item = sizes[run];
+        if (item == MAX_RUN) {
+            insertRun(count, new long[] {rank, slot});
+            return;
+        }
+        resize(run, item + 1);
+        runs[run][2 * item] = rank;
+        runs[run][2 * item + 1] = slot;
     }
 
     /** The key must be in the index, and still in its old slot. */
@@ -200,6 +236,9 @@ public final class KeyIndex {
             case RecordKey.OfBook(int member) -> rank(4, member);
             case RecordKey.OfCatalogue(int member) -> rank(5, member);
             case RecordKey.OfKeyLog log -> rank(6, log.number());
+            case RecordKey.OfCounters(int member, int group) -> rank(7, (long) member << Byte.SIZE | group);
+            case RecordKey.OfTicket(Hash name) -> rank(8, name.word0() >>> (Long.SIZE - RANK_BITS));
+            case RecordKey.OfReturns(long account, var _) -> rank(9, account);
         };
     }
 

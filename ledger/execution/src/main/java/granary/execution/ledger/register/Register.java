@@ -7,10 +7,12 @@ import granary.protocol.codec.MalformedException;
 import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.MerklePath;
 import granary.protocol.genesis.Epoch;
+import granary.protocol.list.ListQuery;
 import granary.protocol.port.Parallel;
 import granary.protocol.register.KeyLogHead;
 import granary.protocol.register.LeafRange;
 import granary.protocol.register.OpeningAccounts;
+import granary.protocol.register.ProvenLeaves;
 import granary.protocol.register.ProvenRecords;
 import granary.protocol.register.RecordKey;
 import granary.protocol.register.RegisterLeaf;
@@ -36,7 +38,7 @@ public final class Register {
     public static final int NO_SLOT = AccountSlots.ABSENT;
 
     /** Leaves are hashed this many at a time when a register is loaded. */
-    private static final int LOADED_AT_ONCE = 1 << 16;
+    private static final int LOADED_AT_ONCE = 1 << 17;
 
     /** The new content of a leaf whose key stays the same. */
     public record Replacement(int slot, RegisterLeaf leaf) {}
@@ -59,60 +61,47 @@ public final class Register {
      *
      * @param keyedHash decides where accounts are looked up in memory, and nothing else
      */
-    public Register(LeafStore leaves, int size, KeyedHash keyedHash) {
+    public Register(LeafStore leaves, int size, KeyedHash keyedHash, Parallel parallel) {
         MalformedException.require(size > 0 && leaves.length(size - 1) > 0, "the register is cut short");
         this.leaves = leaves;
         this.size = size;
         this.keyedHash = keyedHash;
         accountSlots = new AccountSlots(leaves, keyedHash);
         writes = new SplitWrites(leaves);
-        var copies = new LeafCopies();
-        for (int first = 0; first < size; first += LOADED_AT_ONCE) {
-            int end = Math.min(size, first + LOADED_AT_ONCE);
-            int[] slots = IntStream.range(first, end).toArray();
-            for (int slot : slots) {
-                addToIndexes(keyAt(slot), slot);
-                copies.add(leaves, slot);
-            }
-            tree.update(end, List.of(new ChangedNodes(slots, copies.hashes())), Parallel.SERIAL);
-            copies.clear();
-        }
+        parallel.all(this::indexKeys, () -> accountSlots.addAll(size), () -> hashLeaves(parallel));
     }
 
-    /** Returns the leaves of height 0, which lie in the order of their keys. */
-    public static LeafStore openingLeaves(Epoch epoch, OpeningAccounts opening) {
-        var loader = new Consumer<RegisterRecord>() {
-            final LeafStore leaves = new LeafStore();
-
-            @Nullable
-            RegisterRecord previous;
-
-            int size;
-
-            @Override
-            public void accept(RegisterRecord record) {
-                link(record.key());
-                previous = record;
-            }
-
-            void link(RecordKey next) {
-                if (previous != null) {
-                    leaves.write(size++, new RegisterLeaf(next, previous).encode());
-                }
-            }
-        };
-        opening.forEachRecord(epoch.genesis(), loader);
-        loader.link(RegisterLeaf.read(loader.leaves.reader(0)).record().key());
-        return loader.leaves;
+    public Register(LeafStore leaves, int size, KeyedHash keyedHash) {
+        this(leaves, size, keyedHash, Parallel.SERIAL);
     }
 
-    public static Register open(Epoch epoch, OpeningAccounts opening, KeyedHash keyedHash) {
-        LeafStore leaves = openingLeaves(epoch, opening);
+    public static Register open(Epoch epoch, OpeningAccounts opening, KeyedHash keyedHash, Parallel parallel) {
+        LeafStore leaves = OpeningLeaves.of(epoch, opening, parallel);
         int size = 0;
         while (leaves.length(size) > 0) {
             size++;
         }
-        return new Register(leaves, size, keyedHash);
+        return new Register(leaves, size, keyedHash, parallel);
+    }
+
+    private void indexKeys() {
+        for (int slot = 0; slot < size; slot++) {
+            index.add(keyAt(slot), slot);
+        }
+    }
+
+    private void hashLeaves(Parallel parallel) {
+        for (int next = 0; next < size; next += LOADED_AT_ONCE) {
+            int first = next;
+            int end = Math.min(size, first + LOADED_AT_ONCE);
+            List<ChangedNodes> pages = parallel.map(Math.ceilDiv(end - first, LeafRange.PAGE_SIZE), page -> {
+                int from = first + page * LeafRange.PAGE_SIZE;
+                int[] slots = IntStream.range(from, Math.min(end, from + LeafRange.PAGE_SIZE))
+                        .toArray();
+                return new ChangedNodes(slots, leaves.hashes(from, slots.length));
+            });
+            tree.update(end, pages, parallel);
+        }
     }
 
     /** How many records it has. */
@@ -185,6 +174,30 @@ public final class Register {
         return new ProvenRecords(range, decode(copies, count), tree.pathBefore(updates, records, range));
     }
 
+    /** Proves the slots that cover these keys now, as they were before the latest changes. They may not have covered the keys then. */
+    public ProvenLeaves proveBefore(List<RegisterChange> latest, List<RecordKey> keys) {
+        int records = latest.isEmpty() ? size : latest.getFirst().undo().records();
+        int[] slots = keys.stream()
+                .mapToInt(this::slotCovering)
+                .filter(slot -> slot < records)
+                .sorted()
+                .distinct()
+                .toArray();
+        var proven = new ArrayList<ProvenLeaves.InSlot>(slots.length);
+        for (int slot : slots) {
+            byte[][] copy = copies(slot, 1);
+            latest.reversed().forEach(change -> change.undo().patches().layOver(slot, copy));
+            proven.add(new ProvenLeaves.InSlot(slot, LayoutReader.decode(copy[0], RegisterLeaf::read)));
+        }
+        List<ReplacedNodes> updates = latest.stream().map(RegisterChange::nodes).toList();
+        return new ProvenLeaves(proven, tree.pathBefore(updates, records, slots));
+    }
+
+    /** Searches one stretch of the register for the keys of a list. */
+    public RegisterSearch search(ListQuery query) {
+        return new RegisterSearch(leaves, query).run(index, accountSlots);
+    }
+
     public PageCopy copyOfPage(LeafRange page) {
         return new PageCopy(
                 page, copies(page.first(), LeafRange.PAGE_SIZE), tree.copyOfLevel(LeafRange.MAX_LEVEL), size);
@@ -211,12 +224,14 @@ public final class Register {
                 new RecordKey.OfAccount(-1), slot -> action.accept(leaf(slot).record()));
     }
 
-    /** Returns the heads of the key logs that have entries. Their keys are the highest of all. */
+    /** Returns the heads of the key logs that have entries. Their keys follow the catalogues'. */
     public List<KeyLogHead> keyLogHeads() {
         var heads = new ArrayList<KeyLogHead>();
-        index.forEachAbove(
-                new RecordKey.OfCatalogue(0xffff),
-                slot -> heads.add((KeyLogHead) leaf(slot).record()));
+        index.forEachAbove(new RecordKey.OfCatalogue(0xffff), slot -> {
+            if (keyAt(slot) instanceof RecordKey.OfKeyLog) {
+                heads.add((KeyLogHead) leaf(slot).record());
+            }
+        });
         return heads;
     }
 
@@ -290,19 +305,16 @@ public final class Register {
                 .toList();
     }
 
-    private void addToIndexes(RecordKey key, int slot) {
-        index.add(key, slot);
-        if (key instanceof RecordKey.OfAccount(long number)) {
-            accountSlots.add(number, slot);
-        }
-    }
-
     private void add(RegisterRecord record) {
         int previous = index.floor(record.key());
         RegisterLeaf neighbour = leaf(previous);
         writes.write(previous, new RegisterLeaf(record.key(), neighbour.record()).encode());
         writes.write(size, new RegisterLeaf(neighbour.next(), record).encode());
-        addToIndexes(record.key(), size++);
+        index.add(record.key(), size);
+        if (record.key() instanceof RecordKey.OfAccount(long number)) {
+            accountSlots.add(number, size);
+        }
+        size++;
     }
 
     private void remove(RecordKey key) {
@@ -323,9 +335,7 @@ public final class Register {
     }
 
     public RecordKey keyAt(int slot) {
-        LayoutReader in = leaves.reader(slot);
-        RecordKey.read(in);
-        return RecordKey.read(in);
+        return leaves.key(slot);
     }
 
     private byte[][] copies(int first, int count) {

@@ -13,12 +13,13 @@ import java.util.Set;
 
 /**
  * Keeps each layer within the faults that it promises to survive. Crashes, pauses and partitions are free, since they
- * may cost only time. A Byzantine node counts for ever. A node that lost data counts until it says that it is ready.
+ * may cost only time. A Byzantine node counts for ever. A node that lost data counts until it says that it is verified.
  * A vacant seat counts too, and so does a faulty leaver until its layer holds the earlier data.
  */
 final class FaultBudget implements Observer {
     private final Simulation ledger;
     private final Set<SimNode> lost = new LinkedHashSet<>();
+    private int firstVersionWithFaults;
 
     FaultBudget(Simulation ledger) {
         this.ledger = ledger;
@@ -29,9 +30,14 @@ final class FaultBudget implements Observer {
         lost.add(node);
     }
 
+    /** A new version waits for every node, so one liar can put it off until the members expel that liar, which these members do not. */
+    void spendNothingBefore(int version) {
+        firstVersionWithFaults = version;
+    }
+
     /** The nodes that count among the layer's faults now. */
     List<SimNode> spentOn(Layer layer) {
-        lost.removeIf(node -> node.isReady() && ledger.world().nodes().contains(node));
+        lost.removeIf(node -> node.isVerified() && ledger.world().nodes().contains(node));
         return ledger.world().nodes(layer).stream().filter(this::isSpent).toList();
     }
 
@@ -65,6 +71,9 @@ final class FaultBudget implements Observer {
 
     /** The honest nodes of which any one could become faulty now. */
     List<SimNode> affordable(Layer layer) {
+        if (ledger.world().epoch().version() < firstVersionWithFaults) {
+            return List.of();
+        }
         int left = left(layer);
         // Wiping every executor overdraws the budget, which must not make every executor free to lie.
         List<SimNode> candidates = left > 0 ? ledger.world().nodes(layer) : left == 0 ? spentOn(layer) : List.of();

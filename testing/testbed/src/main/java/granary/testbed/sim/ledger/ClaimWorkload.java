@@ -3,6 +3,9 @@ package granary.testbed.sim.ledger;
 import granary.client.answer.KeyLogReading;
 import granary.protocol.codec.Bytes;
 import granary.protocol.crypto.Signer;
+import granary.protocol.genesis.ProtocolVersions;
+import granary.protocol.keys.Charge;
+import granary.protocol.keys.ChargeDay;
 import granary.protocol.keys.Claim;
 import granary.protocol.keys.Fingerprint;
 import granary.protocol.keys.KeyLog;
@@ -19,13 +22,14 @@ import granary.testbed.sim.TestGenesis;
 import granary.testbed.sim.Violation;
 import java.util.List;
 import java.util.Optional;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
 /**
  * Simulates payers beside a {@link Workload}. They claim so few keys that their claims meet, vouch for times at every
- * edge of the rule, and read their logs.
+ * edge of the rule, charge a few counters up to their limits, and read their logs.
  */
 public final class ClaimWorkload {
     private static final List<RecordKey.OfKeyLog> LOGS = List.of(
@@ -96,7 +100,7 @@ public final class ClaimWorkload {
         Signer claimant = keys.memberSigner(random.nextInt(15) == 0 ? log.member() + 1 : log.member());
         var detail = new byte[random.nextInt(4) == 0 ? random.nextInt(Claim.MAX_DETAIL_BYTES + 1) : 0];
         random.nextBytes(detail);
-        var claim = new Claim(
+        var bare = new Claim(
                 random.nextInt(40) == 0 ? TestGenesis.MEMBERS : log.member(),
                 log.log(),
                 claimant.publicKey(),
@@ -107,6 +111,10 @@ public final class ClaimWorkload {
                         .toList(),
                 new Fingerprint(random.nextLong(), 0),
                 Bytes.wrap(detail));
+        Claim claim = world.epoch().version() < ProtocolVersions.THIRD
+                ? bare
+                : bare.withCharges(
+                        charges(new SplittableRandom(bare.fingerprint().high()), world.wallMillis()));
         TransactionId id = TransactionId.at(world.wallMillis(), random);
         if (random.nextInt(4) == 0) {
             return keys.claimed(TransactionBody.note(keys.genesis(), id, claim), claimant, claimant);
@@ -116,6 +124,19 @@ public final class ClaimWorkload {
         var transfer = new Operation.Transfer(from, from + 1, random.nextInt(6) == 0 ? Long.MAX_VALUE : 1);
         TransactionBody body = TransactionBody.transfer(keys.genesis(), id, payer.publicKey(), transfer, Bytes.EMPTY);
         return keys.claimed(body.withClaim(claim), payer, claimant);
+    }
+
+    /** Draws from a generator of its own, so that a seed's other draws do not depend on it. Two of the counters share a group. */
+    private static List<Charge> charges(RandomGenerator random, long nowMillis) {
+        // Days of four seconds end within a run, and those of a signer that disagrees overlap the others.
+        long beginsMillis = nowMillis - (nowMillis + (random.nextInt(5) == 0 ? 1000 : 0)) % 4000;
+        return Stream.generate(() -> new Charge(
+                        128L * random.nextInt(-1, 2),
+                        random.nextInt(20) == 0 ? Long.MAX_VALUE : random.nextInt(-3, 8),
+                        random.nextInt(10) == 0 ? Long.MAX_VALUE : random.nextInt(40),
+                        new ChargeDay(beginsMillis, beginsMillis + 4000)))
+                .limit(random.nextInt(3) == 0 ? random.nextInt(1, 4) : 0)
+                .toList();
     }
 
     /** Often right beside a use, or near either end of the times that a claim may name. */
