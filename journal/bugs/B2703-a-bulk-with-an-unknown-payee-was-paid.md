@@ -18,6 +18,20 @@ A bulk that has begun is not checked again, so its retry finishes it, or repeats
 Funds and freezes stay the ledger's to judge, and the manual now says so. Both can change before the transfer runs, and a bulk's own rows may bring the funds. An `id` that has expired may have run earlier, which only the ledger can tell.
 The cache of accounts' assets would have spared most of the reads, but it cannot know that an account has been closed.
 
+## Cost
+
+One payer paid random payees among 200,000 accounts, on 4/4/4 nodes of 0.4.0 with four cores in all. The gateway of 0.4.0 and the new one took turns, three times each.
+The machine was badly overloaded by other work, so only a large cost could have shown, and none did. The CPU is that of the gateway and all nodes.
+
+| One bulk | 0.4.0 | With the check |
+|---|---|---|
+| 100 transfers | 0.41, 0.42, 0.42 s | 0.39, 0.40, 0.40 s |
+| ... its CPU | 0.89, 0.48, 0.45 s | 0.48, 0.43, 0.36 s |
+| 10,000 transfers | 4.0, 2.1, 4.3 s | 4.0, 3.2, 2.7 s |
+| ... its CPU | 9.5, 4.3, 5.4 s | 7.5, 5.7, 5.0 s |
+
+A bulk from one payer now makes as many reads as one from as many payers as it has payees. Payees among millions of accounts share fewer ranges, and will cost more. That was not timed, nor was the gateway's highest rate.
+
 ## Tests
 
 In `UnpaidAnswersIT`, `noTransferOfABulkIsSentIfOneCanNeverSettle` and `aBulkThatHasBegunIsFinishedThoughAPayeeHasBeenClosedSince`. The nemesis tries two such bulks in every run.
