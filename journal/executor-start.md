@@ -36,7 +36,7 @@ Ids are appended in 16 stretches of blocks, joined, and indexed once. Each key l
 | Cold disk, 2 million accounts, full windows | Seconds | Processor seconds |
 |---|---:|---:|
 | `d21de96e` | 77 | 51 |
-| The same on a quieter day | 48 | |
+| The same, in an earlier measurement | 48 | |
 | Only the system's reading ahead | 19 to 21 | 23 to 26 |
 | Only the parallel restorer, in its first form | 30 | 31 |
 | Both | 12.6 | 20 |
@@ -97,10 +97,12 @@ So catching up needs no gate that waits for the kernel. The workers' saving coul
 
 In the last run the load was 77% of what the link carried, so 100 s is the least possible.
 
+At 31/60/13, with 45,000 a second on 300 Mbit/s, an executor that was paused for 5 s was at the tip 15 s later. **With 7,500 a second on 56 Mbit/s it still never caught up,** because of a fourth cause: [B2750](bugs/B2750-blocks-fetched-many-times-on-a-thin-link.md).
+
 `PauseForwarding` has no fields. A holder pauses for 600 ms, and the executor repeats it four times a second. So a lost message costs some copies, a dead executor needs no cleaning up, and a liar can pause only its own pieces.
 Each holder is judged alone, so a lying holder cannot have the others paused. A lying disperser whose batches are the only traffic can make honest holders late. The next 2.6 s of batches then cost one more round trip.
 
 Holders could have inferred the lag from requests for old pieces, with no new message. But an executor at the tip makes such requests too, when it replays history.
 The link's budget for repair was not used for the backlog, since it shrinks whenever answers are slow, as they always are on a crowded machine.
 
-One oddity remains. With no delay at all and a link that is 70% full, blocks outrun their pieces even without a fault. Such an executor then alternates between the two ways, up to 8 blocks behind, where the old one fell ever further behind. With 40 ms between nodes, neither fetches anything.
+One oddity remains. With no delay at all and a link that is 80% full, blocks outrun their pieces even without a fault. Such an executor then alternates between the two ways, up to 8 blocks behind, where the old one was 15 behind after 16 s. With 40 ms between nodes, neither fetches anything.
