@@ -256,9 +256,9 @@ abstract class RacingRuns {
     void anEditThatFailedItsCheckTooStillStopsTheOldFile() throws IOException {
         granary.run("account freeze 250").done();
         payAnew("both-failed", 249, 250, 251).wasStoppedInDoubt("frozen");
-        assertThat(payAnew("both-failed", 249, 250).err())
-                .contains("frozen", "this try sent nothing")
-                .doesNotContain(STILL_PAYABLE, "--replaces");
+        Terminal.Ended edited = payAnew("both-failed", 249, 250);
+        edited.wasStoppedInDoubt("frozen", "this try sent nothing");
+        assertThat(edited.err()).doesNotContain(STILL_PAYABLE, "--replaces");
         payAnew("both-failed --replaces 0 --check", 249, 250).wasStoppedInDoubt(STILL_PAYABLE);
         assertThat(first.status("both-failed").state()).isEqualTo(RunStatus.State.UNUSED);
         payAnew("both-failed --replaces 0", 249, 250).wasStoppedInDoubt("frozen", "is version 1");

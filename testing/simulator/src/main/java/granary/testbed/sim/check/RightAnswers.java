@@ -12,9 +12,11 @@ import granary.protocol.state.Displacement;
 import granary.protocol.state.Outcome;
 import granary.protocol.state.Receipt;
 import granary.protocol.state.Seal;
+import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionKey;
 import granary.protocol.verify.Fault;
 import granary.protocol.verify.Verifier;
+import granary.testbed.model.ModelVersions;
 import granary.testbed.sim.SimProcess;
 import granary.testbed.sim.Violation;
 import java.util.List;
@@ -38,6 +40,14 @@ public final class RightAnswers {
         this.roots = roots;
     }
 
+    /** Only a transaction that the ledger's first version lacks may be told that its version is not active. */
+    public void checkSubmission(SimProcess client, Transaction sent, Answer answer) {
+        if (ModelVersions.has(verifier.get().genesis().version(), sent.body())
+                || !answer.equals(new Answer.Invalid(sent.key(), Fault.INACTIVE_VERSION))) {
+            checkAnswer(client, sent.key(), answer);
+        }
+    }
+
     public void checkAnswer(SimProcess client, TransactionKey asked, Answer answer) {
         Violation.unless(
                 answer.key().equals(asked),
@@ -46,9 +56,6 @@ public final class RightAnswers {
             case Answer.Saved saved -> checkSaved(client, asked, saved);
             case Answer.Expired _ -> checkNeverRan(client, asked);
             case Answer.Unknown _ -> {}
-            case Answer.Invalid invalid
-            when invalid.fault() == Fault.INACTIVE_VERSION
-                    && verifier.get().genesis().version() == 2 -> {}
             case Answer.Invalid invalid ->
                 throw new Violation(client + " calls a sound transaction " + invalid.fault());
         }

@@ -25,7 +25,8 @@ import java.util.stream.Stream;
 /**
  * Checks that a node reports itself ready only when it is, because an operator then wipes the next node. When an
  * incarnation first reports that it is ready, it must have reached the tip that it must have heard of, and have
- * recovered what a lost disk held for others.
+ * recovered what a lost disk held for others. It is checked again when it is first verified, since until then it may have
+ * damage that it has not found.
  */
 final class TruthfulReadiness implements Observer {
     private static final long POLL_MILLIS = 20;
@@ -33,7 +34,8 @@ final class TruthfulReadiness implements Observer {
     private final SimWorld world;
     private final OneChain chain;
     private final KeptPieces pieces;
-    private final Map<SimNode, Start> notYetReady = new LinkedHashMap<>();
+    private final Map<SimNode, Start> notYetVerified = new LinkedHashMap<>();
+    private final Set<SimNode> seenReady = new HashSet<>();
     private final Set<SimNode> wiped = new HashSet<>();
 
     /** The height of each orderer when a node started, or zero for one that might since have told it less. */
@@ -62,15 +64,16 @@ final class TruthfulReadiness implements Observer {
             for (SimNode orderer : world.nodes(Layer.ORDERING)) {
                 heights[orderer.id().index()] = orderer.equals(node) ? 0 : orderer.height();
             }
-            notYetReady.put(node, new Start(world.epoch(), node.epoch(), heights));
+            seenReady.remove(node);
+            notYetVerified.put(node, new Start(world.epoch(), node.epoch(), heights));
         }
     }
 
     @Override
     public void stopped(SimProcess process) {
-        notYetReady.remove(process);
+        notYetVerified.remove(process);
         if (process instanceof SimNode node && node.isIn(Layer.ORDERING)) {
-            notYetReady.values().stream()
+            notYetVerified.values().stream()
                     .filter(start -> start.epoch().terms().seat(node.id()).key().equals(node.key()))
                     .forEach(start -> start.ordererHeights()[node.id().index()] = 0);
         }
@@ -78,11 +81,14 @@ final class TruthfulReadiness implements Observer {
 
     private void poll() {
         world.after(POLL_MILLIS, this::poll);
-        for (SimNode node : List.copyOf(notYetReady.keySet())) {
+        for (SimNode node : List.copyOf(notYetVerified.keySet())) {
             if (!node.isHonest()) {
-                notYetReady.remove(node);
-            } else if (node.isReady()) {
-                check(node, Objects.requireNonNull(notYetReady.remove(node)));
+                notYetVerified.remove(node);
+            } else if (node.isVerified()) {
+                check(node, Objects.requireNonNull(notYetVerified.remove(node)));
+                wiped.remove(node);
+            } else if (node.isReady() && seenReady.add(node)) {
+                check(node, Objects.requireNonNull(notYetVerified.get(node)));
             }
         }
     }
@@ -96,7 +102,7 @@ final class TruthfulReadiness implements Observer {
                 node.height() >= heardOf,
                 () -> node + " is ready at height " + node.height() + ", yet the tip was " + heardOf
                         + " when it started");
-        if (wiped.remove(node) && node.isIn(Layer.ORDERING) && !node.disk().hasRot()) {
+        if (wiped.contains(node) && node.isIn(Layer.ORDERING) && !node.disk().hasRot()) {
             // Where a recovery may give up final blocks, those that nobody has attested are not yet of the chain.
             long known = chain.mayRecover() ? Math.min(heardOf, chain.tip().height()) : heardOf;
             checkHoldsChain(chain, node, known);

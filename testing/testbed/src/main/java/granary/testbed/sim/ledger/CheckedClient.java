@@ -61,11 +61,19 @@ public final class CheckedClient {
     }
 
     public void submit(Transaction transaction, long timeoutMillis, Consumer<Answer> done) {
-        learn(transaction.key(), answer -> process.machine().submit(transaction, timeoutMillis, answer), done);
+        learn(
+                transaction.key(),
+                answer -> process.machine().submit(transaction, timeoutMillis, answer),
+                answer -> answers.checkSubmission(process, transaction, answer),
+                done);
     }
 
     public void outcome(TransactionKey key, long timeoutMillis, Consumer<Answer> done) {
-        learn(key, answer -> process.machine().outcome(key, timeoutMillis, answer), done);
+        learn(
+                key,
+                answer -> process.machine().outcome(key, timeoutMillis, answer),
+                answer -> answers.checkAnswer(process, key, answer),
+                done);
     }
 
     public void read(LeafRange range, long timeoutMillis, Consumer<Optional<RangeReading>> done) {
@@ -153,11 +161,12 @@ public final class CheckedClient {
         interrupted.forEach(Runnable::run);
     }
 
-    private void learn(TransactionKey key, Consumer<Consumer<Answer>> request, Consumer<Answer> done) {
+    private void learn(
+            TransactionKey key, Consumer<Consumer<Answer>> request, Consumer<Answer> check, Consumer<Answer> done) {
         call(
                 request,
                 answer -> {
-                    answers.checkAnswer(process, key, answer);
+                    check.accept(answer);
                     if (answer instanceof Answer.Saved saved) {
                         seenSavedHeight = Math.max(seenSavedHeight, saved.height());
                     }
