@@ -1506,7 +1506,7 @@ The test now demands that they save nothing until they have the chain, and then 
 ## Connections that outlive their clients
 
 `LinkLimitsTest.connectionsThatOutliveTheirClientsGiveWayToANewOneButTheOldestStaysWhileItSpeaks` let 63 running but idle clients stand for abandoned connections. That they gave way was [B2704](bugs/B2704-crowded-out-gateway-said-ready.md).
-It now uses 63 bare connections, which behave as those of 0.4.0 do, and asserts the same. `ProxiedLinksTest` has the case of today's clients behind a proxy that keeps their connections. It awaits a second reader.
+It now uses 63 bare connections, which behave as those of 0.4.0 do, and asserts the same. `ProxiedLinksTest` has the case of today's clients behind a proxy that keeps their connections. [A second reader](#second-readings-for-050) found it as strict.
 
 ## Tickets and returns
 
@@ -1564,3 +1564,50 @@ The last four sections came with [that work](unreleased-controls.md). Of their c
 | `TradeVectorsTest` | It runs for both versions. The vectors of version 2 are unchanged |
 | `RestoreStormTest` | With the new load it failed, although every promise held: both of its seeds that fork below the base drew the other ending, which one run in three does after any change. So the test was wrong to leave its subject to that draw. Its four seeds, limits and demands are the same, and all four now end in the restores. It no longer runs the other ending by chance, which `ForkStormTest` and `ChaosRunTest` do |
 | `ChaosRunTest.theThirdVersionIsActivatedInAStorm`, which is new | Its runs demanded an activation beside a liar, which [is not promised](third-version.md#what-shows-it). They now spend the budget for faulty nodes only after the activation. No seed that starts with version 3, and no kept seed, changes |
+
+## Second readings for 0.5.0
+
+A model that wrote none of them read every changed or deleted line of the tests, liars and checkers between release 0.4.0 and `133b05e7`. It judged by reading, unless a row says otherwise.
+
+**Three were weaker without need, and are strict again.** Their tests pass.
+
+| Change | What it let through | Now |
+|---|---|---|
+| `RightAnswers` excused the answer `inactive-version` | On a ledger that began with version 2, any transaction could get it, even a plain transfer. That covered every seed that once failed | It is excused only for a transaction that the model says version 2 lacks |
+| `TruthfulReadiness` was unchanged, but `ready` now comes earlier | It checks a node once, and skips one with rot. So a node that was ready before it had found its rot was never checked for its pieces or blocks | It checks again when the node is first verified |
+| `RacingRuns.anEditThatFailedItsCheckToo…` no longer expects the advice `--replaces 0` | B2711 rightly ended that advice, but the check of the exit code went with it | It demands exit code 3 again |
+
+These are the changes that the sections above record:
+
+| Change | Verdict |
+|---|---|
+| Pieces that come in bulk | As strict. The rules and liars that still name only `Pieces` concern proofs, copies from a leaver and readers of one batch, which never use bulk |
+| Ready and verified | As strict, apart from the checker above. Tests that still wait for `isReady` and then destroy a copy, or demand that a node is not ready, have become stricter |
+| A gap after a power cut | The old demand was wrong, since it asked of a holder a piece that it never signed for. The new one is as strict about every promise |
+| Saving before the old chain is fetched | Outdated by an intended change. The new test demands both the wait and the later save |
+| The five deleted tests of `corrected` | They tested only the withdrawn promise, and two were known bugs. A held try against a cancellation, which is what is left, has a test |
+| `aMistakeAtOneGatewayNeverHides…` | As strict about money. As before, it also passes if no held try pays |
+| Nemesis's `mistake-sends-nothing` | As strict. It now holds under faults too, and the calm tries two more mistakes |
+| `connectionsThatOutliveTheirClients…` | The old form demanded the bug. The assertions are the same, and `ProxiedLinksTest` covers today's clients |
+| `RestoreStormTest` | The old form depended on a draw. Its four seeds were run with that draw again, and kept every promise. It now always reaches its subject |
+| The seeds that once failed | Version 2 keeps their load. Other changes, such as bulk repair, still shift a seed's story, so they are chaos runs and no longer reproductions |
+| Chaos runs that activate version 3 | The old demand was wrong. **They are narrower than they need be:** before the activation they also lose no single disk and have no rot, although only a liar can put it off. Rolling wipes still happen |
+
+These were not recorded:
+
+| Change | Verdict |
+|---|---|
+| `HsmKeysIT`, for B2646 | The known bug's test demanded one message. It now demands the refusal, that no file is written, and that the right key attaches and signs. The test of a shared label covers three kinds of id in place of one. A replaced key now has the same id too, which is harder. **Narrower:** no test replaces the key behind a file that has only a label |
+| Admitted members in the simulator have governance keys | Version 3 demands that. The founders still vote with their client keys, so both ways are simulated |
+| `liar.test.ts` passes `/v1/tip` through | As strict. That answer has no proof to alter, and every altered proof must still be refused |
+| `InterbankIT`'s missing consent, and `LongDrafts`' `trade renew` and `trade cancel`, expect exit code 3 | They were written before such commands became repeatable (P40). They demand the same words |
+| `OperatorAdviceTest` expects exit code 3 | Intended by B2711, for a disk that takes nothing. It still demands that no key has changed |
+| `CounterRulesTest` | Outdated by the days that charges now name. Every old case remains, though a full group now stays full for 26 hours more. Short, long and overlapping days are new |
+| `RecoveryTest`, for B2620 | The case of one adopter is as it was. That of two was a known bug, and demanded a plan that cannot be made safely. Its replacement must turn the checkers off, and demands the halt and the list of what was lost |
+| `RecoveryTest`, for B2501 | The known bug's test demanded a plan that gives up the chain. The new one demands that there is none, and that one backup restores the last saved block |
+| Four bulk tests in `GatewayIT`, `GatewayKeysIT` and `InterbankIT` | B2703 refuses a whole bulk for the rows that they used as refusals. Three now use a lack of funds, and one a payment within the bank. Their subjects are unchanged |
+| `InterbankIT.aPaymentThatAnotherFilePaysMeanwhile…` counts one call fewer | The payer's first check of the token moved into the gateway. The other file pays at the same point as before |
+| TypeScript's tests of a guessed member | The client no longer guesses. Where they expected `unknown`, most now demand that the lie is named, and a missing member is an error |
+| The fuzz targets of trades use the vectors of version 3 | Those include every layout of version 2. No fuzz target now runs the rules under version 2 |
+
+All 213 planted bugs find their lines and their tests, and compile. `acknowledgement-never-repeated` had gone stale. It was mended and planted, and its test caught it.
