@@ -46,6 +46,17 @@ This is the simulator at 31/60/13, with 15,000 transfers a second and the drill'
 
 The second column also has the longer timeout, and all but the first have the slower scrub. The third column's timeout of 60 ms is little more than a round trip there. The longer timeout saved a tenth of the requests, which is within what one run can show.
 
+**On real processes the drill still collapses.** These are its restarts at 31/60/13, on 32 cores with only AVX2, where the calm load already takes 25 cores. Each column is one run, and the second also has changes to an executor's start and to compiling.
+
+| | d21de96e | With bulk fetching |
+|---|---:|---:|
+| Late in a million | 992,016 | 951,646 |
+| Holders' background threads; their loops, cores | 1.6; 5.0 | 1.2; 4.3 |
+| A holder is first `ready` after, s | 53 to 59 | 65 to 69 |
+
+Holders' single requests fell to 500. But they made about 55,000 requests in bulk for about 22,000 pieces, and received 2.1 GB, as before. Batches are large in a collapse, so one request names few, and the bytes are the cost.
+The floor of those bytes is an estimated 1.3 GB. Executors still made 130,000 to 190,000 single requests. The wait for a crowded machine is the likely reason why holders are ready later.
+
 A decoding allocated half a megabyte of sums, however thin its batch. Sizing them took a thin rebuild from 63 to 52 µs, and changed nothing for larger ones.
 
 ## Why clients dispersed for themselves
@@ -57,5 +68,9 @@ A member stays away for as long as its parcels go on being late, in either lane.
 In a real collapse the own lanes slow down, and cut 4,800 batches in the whole run, which is no more than nine dispersers would. The client's rules were therefore left alone.
 
 ## What failed
+
+In a simulated run of 30 s on 28 cores, a fetch in bulk asked 30 holders on average, and for 1.46 times the bytes that it needed. Hedges and holders with gaps of their own are the suspects, and were not told apart.
+Fetching in bulk also the batches with fewer than ten forwarded pieces took the single requests from 6,801 to 2,297, and changed neither cores nor waits. It was not kept.
+A longer timeout on a crowded machine could not be tried, since the simulator's load runs never count as crowded.
 
 `TransfersBesideStateSyncTest` failed after this change, which it hardly uses. The cause was [an older fault in the snapshot's hedges](bugs/B2745-hedges-went-to-silent-peers.md).
