@@ -1,0 +1,1 @@
+"""What scripts/drill and scripts/main-job are made of."""
