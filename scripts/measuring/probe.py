@@ -4,7 +4,7 @@ import re
 import threading
 import time
 from collections import Counter, defaultdict
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -42,7 +42,6 @@ class Process:
     name: str
     started: float
     threads: dict[str, ThreadTime] = field(default_factory=dict)
-    stages_before: Stages = field(default_factory=dict)
     stages: Stages = field(default_factory=dict)
 
 
@@ -83,38 +82,45 @@ class Probe:
         self.intervals: list[Interval] = []
         self.folders: dict[int, Path] = {}
         self.ended = threading.Event()
-        self.watcher = threading.Thread(target=self.watch)
+        self.watcher = ThreadPoolExecutor(1)
+        self.tasks: list[Future[None]] = []
 
     def __enter__(self) -> Self:
         return self
 
     def __exit__(self, *_: object) -> None:
         self.ended.set()
-        if self.zero:
-            self.watcher.join()
+        for task in self.tasks:
+            task.result()
 
     def on_progress(self, line: str) -> None:
-        if self.is_on and not self.zero and (news := re.match(r"(\d+) s: .* answered", line)):
+        if self.is_on and not self.tasks and line.startswith("warming up"):
+            self.tasks.append(self.watcher.submit(self.rehearse))
+        elif self.is_on and not self.zero and (news := re.match(r"(\d+) s: .* answered", line)):
             self.zero = time.time() - int(news[1])
-            self.watcher.start()
+            self.tasks.append(self.watcher.submit(self.watch))
+
+    def rehearse(self) -> None:
+        """A node's first page loads classes, which the measured period should not pay for."""
+        self.sample(Interval(0, 0, Counter()))
+        for pid in self.folders:
+            self.scrape(pid)
 
     def watch(self) -> None:
-        self.sample(Interval(0, 0, Counter()))
         then, ticks = time.time(), machine_ticks()
-        with ThreadPoolExecutor(4) as scrapers:
-            firsts = scrapers.map(self.scrape, list(self.folders))
-            for process, stages in zip([self.processes[pid] for pid in self.folders], firsts):
-                process.stages_before = stages
+        self.sample(Interval(0, 0, Counter()))
+        with ThreadPoolExecutor(8) as scrapers:
+            firsts = {pid: scrapers.submit(self.scrape, pid) for pid in self.folders}
             while then + SAMPLE_SECONDS < self.zero + self.load_seconds and not self.ended.wait(then + SAMPLE_SECONDS - time.time()):
                 interval = Interval(then - self.zero, 0, Counter())
-                self.sample(interval)
                 now, later = time.time(), machine_ticks()
+                self.sample(interval)
                 interval.seconds, interval.machine = now - then, later - ticks
                 self.intervals.append(interval)
                 then, ticks = now, later
             for pid, stages in zip(self.folders, scrapers.map(self.scrape, self.folders)):
-                process = self.processes[pid]
-                process.stages = {name: counts - process.stages_before.get(name, Counter()) for name, counts in stages.items()}
+                before = firsts[pid].result() if pid in firsts else {}
+                self.processes[pid].stages = {name: counts - before.get(name, Counter()) for name, counts in stages.items()}
 
     def sample(self, interval: Interval) -> None:
         for pid in map(int, filter(str.isdigit, os.listdir("/proc"))):
