@@ -1,5 +1,6 @@
 package granary.localnet;
 
+import granary.member.node.ClassPath;
 import granary.runtime.disk.Folders;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -8,6 +9,7 @@ import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -19,67 +21,43 @@ final class ClassCache {
     private static final Logger LOG = LoggerFactory.getLogger(ClassCache.class);
     private static final long TIMEOUT_SECONDS = 120;
 
-    private final List<Path> classPath;
+    private final ClassPath classPath;
     private final Path cache;
     private final Class<?> training;
     private final String users;
 
-    /** Makes the nodes' cache. */
-    ClassCache(List<Path> classPath) {
-        this(
-                classPath,
-                classPath.getFirst().resolveSibling("nodes-" + Runtime.version() + ".aot"),
-                ClassCacheTraining.class,
-                "nodes");
-    }
-
     /** The training program gets one argument, a folder to create. */
-    ClassCache(List<Path> classPath, Path cache, Class<?> training, String users) {
+    ClassCache(ClassPath classPath, Path cache, Class<?> training, String users) {
         this.classPath = classPath;
         this.cache = cache;
         this.training = training;
         this.users = users;
     }
 
-    List<String> flags() throws IOException {
-        if (Files.notExists(cache) || Files.size(cache) == 0) {
-            return List.of();
-        }
-        // By default the cache is mapped at a random address, so every page is rewritten and none is shared.
-        return List.of(
-                "-XX:AOTCache=" + cache,
-                "-Xlog:aot=off",
-                "-XX:+UnlockDiagnosticVMOptions",
-                "-XX:ArchiveRelocationMode=0");
-    }
-
-    /** The builder must have a node's JVM command, without the main class. */
-    void makeIfMissing(ProcessBuilder java) throws IOException {
+    /** The JVM of 25.0.3 crashes if it assembles a cache under options for the compilers, so those go in {@code trainingFlags}. */
+    void makeIfMissing(List<String> flags, List<String> trainingFlags) throws IOException {
         // The JVM caches only what comes from jars, and Maven's tests run from folders.
         if (Files.notExists(cache)
                 && Files.isWritable(cache.getParent())
-                && classPath.stream().allMatch(Files::isRegularFile)) {
-            make(java);
+                && classPath.entries().stream().allMatch(Files::isRegularFile)) {
+            make(flags, trainingFlags);
         }
     }
 
     /** A failure leaves an empty file, so that later starts do not try again. */
-    private void make(ProcessBuilder java) throws IOException {
+    private void make(List<String> flags, List<String> trainingFlags) throws IOException {
         System.err.println("Preparing the " + users + "' classes, once for this build");
         Path folder = Files.createTempDirectory(cache.getParent(), "rehearsal");
         try {
             Path draft = folder.resolve("draft.aot");
-            var words = new ArrayList<>(java.command());
-            // The JVM of 25.0.3 crashes when it assembles the cache under a node's options for the compilers.
-            words.removeIf(word -> word.matches("-XX:(Tier|Compile|CICompiler).*"));
-            words.addAll(List.of(
-                    "-XX:AOTCacheOutput=" + draft,
-                    // Machine code in the cache would tie it to this kind of processor.
-                    "-XX:+UnlockDiagnosticVMOptions",
-                    "-XX:-AOTAdapterCaching",
-                    training.getName(),
-                    folder.resolve("network").toString()));
-            if (!succeeds(java.command(words).redirectOutput(ProcessBuilder.Redirect.DISCARD))
+            var common = new ArrayList<>(flags);
+            // Machine code in the cache would tie it to this kind of processor.
+            common.addAll(List.of("-XX:+UnlockDiagnosticVMOptions", "-XX:-AOTAdapterCaching"));
+            common.add("-XX:AOTConfiguration=" + folder.resolve("record"));
+            var record = new ArrayList<>(trainingFlags);
+            record.addAll(List.of("-XX:AOTMode=record", training.getName(), folder.resolve("network").toString()));
+            if (!succeeds(common, record)
+                    || !succeeds(common, List.of("-XX:AOTMode=create", "-XX:AOTCache=" + draft))
                     || Files.notExists(draft)) {
                 LOG.warn("the training run failed, so {} will start more slowly. Delete {} to try again", users, cache);
                 draft = Files.createFile(folder.resolve("empty"));
@@ -91,8 +69,11 @@ final class ClassCache {
         }
     }
 
-    private static boolean succeeds(ProcessBuilder program) throws IOException {
-        Process process = program.start();
+    private boolean succeeds(List<String> common, List<String> step) throws IOException {
+        List<String> words = Stream.concat(common.stream(), step.stream()).toList();
+        Process process = JavaCommand.java(List.of(), classPath, words)
+                .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+                .start();
         process.onExit()
                 .completeOnTimeout(process, TIMEOUT_SECONDS, TimeUnit.SECONDS)
                 .join();

@@ -35,8 +35,8 @@ public final class ClassCacheTraining {
     private static final NetworkPlan PLAN =
             new NetworkPlan(NetworkPlan.Size.SMALL, 1000, 1_000_000, NetworkPlan.Signing.SHARED);
     private static final Duration TIMEOUT = Duration.ofSeconds(30);
-    private static final int ROUNDS = 4;
-    private static final int TRANSFERS_PER_ROUND = 500;
+    private static final int ROUNDS = 16;
+    private static final int TRANSFERS_PER_ROUND = 40;
     private static final int TRANSACTION_BYTES = 500;
     private static final int MEMBER = 0;
     private static final long PAYER = 0;

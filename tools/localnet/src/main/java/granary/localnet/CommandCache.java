@@ -2,7 +2,6 @@ package granary.localnet;
 
 import granary.member.node.ClassPath;
 import granary.runtime.NativeLibraries;
-import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,17 +17,13 @@ public final class CommandCache {
         if (!Files.isWritable(Files.exists(jvmFiles) ? jvmFiles : jvmFiles.resolveSibling("."))) {
             return;
         }
-        var words = new ArrayList<>(List.of(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+        var flags = new ArrayList<>(List.of(
                 "--enable-native-access=ALL-UNNAMED",
                 "--sun-misc-unsafe-memory-access=allow",
                 "-XX:+UseSerialGC",
                 "-Xmx2g"));
-        words.addAll(NativeLibraries.unpack(jvmFiles));
-        ClassPath classPath = ClassPath.whole();
-        var java =
-                new ProcessBuilder(words).redirectInput(new File("/dev/null")).redirectErrorStream(true);
-        java.environment().put("CLASSPATH", classPath.toString());
-        new ClassCache(classPath.entries(), jvmFiles.resolve("commands.aot"), training, "commands").makeIfMissing(java);
+        flags.addAll(NativeLibraries.unpack(jvmFiles));
+        new ClassCache(ClassPath.whole(), jvmFiles.resolve("commands.aot"), training, "commands")
+                .makeIfMissing(flags, List.of());
     }
 }

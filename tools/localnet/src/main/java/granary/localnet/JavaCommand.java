@@ -2,7 +2,7 @@ package granary.localnet;
 
 import granary.member.node.ClassPath;
 import granary.member.node.JvmOptions;
-import granary.protocol.genesis.Layer;
+import granary.member.node.NodeCache;
 import granary.protocol.membership.Directory;
 import granary.runtime.monitor.DefaultLogging;
 import java.io.File;
@@ -33,11 +33,10 @@ final class JavaCommand {
         classPath = nodeProgram.classPath();
         options = JvmOptions.preparedIn(networkFolder.jvmFiles());
         ClassPath ofNode = ClassPath.ofNode();
-        var cache = new ClassCache(ofNode.entries());
         if (directory.nodes().size() >= NODES_WORTH_A_CACHE) {
-            cache.makeIfMissing(java(List.of(), ofNode, options.onSharedMachine(Layer.STORAGE, directory)));
+            NodeCacheBuilder.makeIfMissing(ofNode, options);
         }
-        cacheFlags = cache.flags();
+        cacheFlags = NodeCache.of(ofNode).flags();
     }
 
     ProcessBuilder of(NodeHome node) {
@@ -69,7 +68,7 @@ final class JavaCommand {
                 Files.isExecutable(SETSID) ? List.of(SETSID.toString()) : List.of(), ClassPath.product(), arguments);
     }
 
-    private static ProcessBuilder java(List<String> wrapper, ClassPath classPath, List<String> arguments) {
+    static ProcessBuilder java(List<String> wrapper, ClassPath classPath, List<String> arguments) {
         var words = new ArrayList<>(wrapper);
         words.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         words.addAll(arguments);

@@ -1,12 +1,14 @@
 package granary.member.node;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.sun.management.OperatingSystemMXBean;
+import granary.protocol.curve.VectorSupport;
 import granary.protocol.genesis.Capacity;
 import granary.protocol.genesis.Layer;
 import granary.protocol.membership.Directory;
 import granary.runtime.NativeLibraries;
 import java.io.IOException;
-import java.io.InputStream;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Chooses the heap, collector and compiler options of a node's JVM, for a machine of its own or a shared one. */
@@ -27,10 +30,7 @@ public final class JvmOptions {
     private static final List<String> COMMON_FLAGS = List.of(
             "--enable-native-access=ALL-UNNAMED",
             "--sun-misc-unsafe-memory-access=allow",
-            "--add-modules=jdk.incubator.vector",
-            // Each copy of a vector kernel that is inlined into a caller costs the compiler a tenth of a second.
-            "-XX:CompileCommand=quiet",
-            "-XX:CompileCommand=dontinline,granary.protocol.curve.Field::*",
+            VectorSupport.EXPORT_FLAG,
             "-XX:+ExitOnOutOfMemoryError",
             // The JVM's counters let jstat watch a node. They are off because they live in a mapped file, and a busy
             // disk can stall a collection that updates them. Turn them on in GRANARY_NODE_JAVA_OPTS to study a node.
@@ -49,6 +49,31 @@ public final class JvmOptions {
             "-Dio.netty.jfr.enabled=false",
             "-Dio.netty.leakDetection.level=disabled");
 
+    private static final List<String> VECTOR_FLAGS = List.of(
+            "-D" + VectorSupport.LOAD_PROPERTY + "=true",
+            // Each copy of a vector kernel that is inlined into a caller costs the compiler a tenth of a second.
+            "-XX:CompileCommand=quiet",
+            "-XX:CompileCommand=dontinline,granary.protocol.curve.Field::*");
+
+    /** The code that does arithmetic in bulk, which is all that a frugal node's optimising compiler takes. */
+    private static final List<String> KERNELS = List.of(
+            "sun/security/provider/SHA*.*",
+            "sun/security/provider/DigestBase.*",
+            "com/sun/crypto/provider/*.*",
+            "granary/protocol/curve/Field.*",
+            "granary/protocol/curve/VectorLane.*",
+            "granary/protocol/curve/Scalar.*",
+            "granary/protocol/curve/PippengerBuckets.*",
+            "granary/protocol/curve/Weights.digits",
+            "granary/protocol/curve/WeightedSum.prepare",
+            "granary/protocol/erasure/*.*");
+
+    private static final List<String> EARLY_COMPILER_FLAGS = List.of(
+            "-XX:Tier0InvokeNotifyFreqLog=4",
+            "-XX:Tier3InvocationThreshold=30",
+            "-XX:Tier3MinInvocationThreshold=20",
+            "-XX:Tier3CompileThreshold=300");
+
     /**
      * Ordering and storage nodes run much code a few hundred times a second. Optimising all of it in 91 JVMs costs more
      * than it saves for minutes on end, so they settle for the quick C1 compiler, and reach it early.
@@ -56,15 +81,17 @@ public final class JvmOptions {
     private static final List<String> FRUGAL_COMPILER_FLAGS = List.of(
             "-XX:+UnlockDiagnosticVMOptions",
             "-XX:-DisplayVMOutput",
-            "-XX:Tier0InvokeNotifyFreqLog=4",
-            "-XX:Tier3InvocationThreshold=30",
-            "-XX:Tier3MinInvocationThreshold=20",
-            "-XX:Tier3CompileThreshold=300",
+            // Otherwise a method that the cache's training run met and did not compile waits a hundred times as long.
+            "-XX:Tier0ProfileDelayFactor=1",
             "-XX:Tier3InvokeNotifyFreqLog=6",
             "-XX:Tier4InvocationThreshold=100",
             "-XX:Tier4MinInvocationThreshold=60",
             "-XX:Tier4CompileThreshold=1000",
             "-XX:Tier4BackEdgeThreshold=15000");
+
+    /** A method that follows the {@link NodeCache} stays with the quick compiler, which suits only a frugal node. */
+    private static final List<String> FULL_COMPILER_FLAGS =
+            List.of("-XX:+UnlockDiagnosticVMOptions", "-XX:-AOTReplayTraining");
 
     /** These halve the time that an executor's compiler takes, and its code is no slower. See journal/flat-ledger.md. */
     private static final List<String> MODEST_INLINING_FLAGS =
@@ -98,8 +125,10 @@ public final class JvmOptions {
         var flags = new ArrayList<>(sharedMemoryFlags(layer, directory));
         flags.add("-XX:CICompilerCount=2");
         if (layer == Layer.EXECUTION) {
+            flags.addAll(FULL_COMPILER_FLAGS);
             flags.addAll(MODEST_INLINING_FLAGS);
         } else {
+            flags.addAll(EARLY_COMPILER_FLAGS);
             flags.addAll(FRUGAL_COMPILER_FLAGS);
             flags.add("-XX:CompilerDirectivesFile=" + compilerDirectives);
         }
@@ -108,11 +137,31 @@ public final class JvmOptions {
 
     /** Returns options sized for this machine's memory, or its container's. The JVM chooses its own thread counts. */
     public List<String> onOwnMachine(Layer layer, Directory directory) {
-        return completed(ownMemoryFlags(layer, directory));
+        var flags = new ArrayList<>(ownMemoryFlags(layer, directory));
+        flags.addAll(FULL_COMPILER_FLAGS);
+        return completed(flags);
+    }
+
+    /** Returns the options of the JVMs that train and assemble the {@link NodeCache}. */
+    public List<String> ofCache() {
+        return Stream.of(COMMON_FLAGS, List.of("-XX:+UseSerialGC", "-Xmx1g"), nativeFlags)
+                .flatMap(List::stream)
+                .toList();
+    }
+
+    /**
+     * Returns the training run's further options. A frugal node compiles each method as that run did: once, and without
+     * counters. The kernels are left out of it, so that they still reach the optimising compiler.
+     */
+    public static List<String> whileTraining() {
+        var flags = new ArrayList<>(EARLY_COMPILER_FLAGS);
+        flags.addAll(List.of("-XX:TieredStopAtLevel=1", "-XX:CompileCommand=quiet"));
+        KERNELS.forEach(kernel -> flags.add("-XX:CompileCommand=exclude," + kernel));
+        return flags;
     }
 
     private List<String> completed(List<String> flags) {
-        return Stream.of(COMMON_FLAGS, flags, nativeFlags, extraFlags())
+        return Stream.of(COMMON_FLAGS, VECTOR_FLAGS, flags, nativeFlags, extraFlags())
                 .flatMap(List::stream)
                 .toList();
     }
@@ -141,12 +190,11 @@ public final class JvmOptions {
 
     /** The file is replaced atomically, because another node may be reading it as it starts. */
     private static void writeCompilerDirectives(Path file) throws IOException {
-        try (InputStream resource = JvmOptions.class.getResourceAsStream("kernels-only.json")) {
-            byte[] directives = resource.readAllBytes();
-            if (Files.notExists(file) || !Arrays.equals(directives, Files.readAllBytes(file))) {
-                Path draft = Files.createTempFile(file.toAbsolutePath().getParent(), "compiler", ".draft");
-                Files.move(Files.write(draft, directives), file, StandardCopyOption.ATOMIC_MOVE);
-            }
+        String directives = "[{match: [%s], c2: {Exclude: false}}, {match: \"*.*\", c2: {Exclude: true}}]\n"
+                .formatted(KERNELS.stream().collect(Collectors.joining("\", \"", "\"", "\"")));
+        if (Files.notExists(file) || !Arrays.equals(directives.getBytes(UTF_8), Files.readAllBytes(file))) {
+            Path draft = Files.createTempFile(file.toAbsolutePath().getParent(), "compiler", ".draft");
+            Files.move(Files.writeString(draft, directives), file, StandardCopyOption.ATOMIC_MOVE);
         }
     }
 

@@ -19,11 +19,6 @@ public final class NodeLaunch {
 
     private NodeLaunch() {}
 
-    /** Fills the folder for the JVM's files, so that a release can be installed read-only. */
-    public static void main(String[] args) {
-        var _ = preparedOptions();
-    }
-
     /** Replaces this process, or throws a {@link SetupException} that names every mistake in the configuration. */
     public static void becomeNode(Path configFile) {
         NodeConfig config = NodeConfig.read(configFile);
@@ -31,10 +26,12 @@ public final class NodeLaunch {
         NodeIdentity identity = config.files().identityIn(directory);
         Layer layer = identity.self().layer();
         JvmOptions options = preparedOptions();
+        ClassPath classPath = ClassPath.ofNode();
 
-        var words = new ArrayList<>(List.of("/usr/bin/env", "CLASSPATH=" + ClassPath.ofNode()));
+        var words = new ArrayList<>(List.of("/usr/bin/env", "CLASSPATH=" + classPath));
         JvmOptions.ENVIRONMENT.forEach((name, value) -> words.add(name + "=" + value));
         words.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+        words.addAll(NodeCache.of(classPath).flags());
         words.addAll(
                 config.sharedMachine()
                         ? options.onSharedMachine(layer, directory)
