@@ -453,7 +453,7 @@ Each file says how its bug showed, what caused it, how it was fixed, what that c
 | [B2214](B2214-routed-bulk-of-many-payers.md) | A routed bulk from thousands of payers never paid, and blocked its route | fixed |
 | [B2215](B2215-a-refused-payment-used-up-a-route.md) | One debtor's unfunded payment had another's rejected as ED05 | fixed |
 | [B2216](B2216-feeds-ended-in-a-halt.md) | Feeds ended in a halt | fixed |
-| [B2217](B2217-a-held-try-pays-after-corrected.md) | A held try can still pay after `corrected` | open |
+| [B2217](B2217-a-held-try-pays-after-corrected.md) | A held try could still pay after `corrected` | fixed |
 | [B2218](B2218-an-owners-replica-lacks-one-route.md) | An owner's replica that lacked one route ended a begun bulk's transfers | fixed |
 | [B2219](B2219-a-routed-file-is-not-sent-in-lots.md) | A routed `pain.001` of very many payers was not sent in lots | fixed |
 | [B2220](B2220-a-fast-clock-fills-the-send-window.md) | With a fast clock, early transactions filled a gateway's send window | fixed |
@@ -558,7 +558,7 @@ Each file says how its bug showed, what caused it, how it was fixed, what that c
 | [B2471](B2471-outvoted-by-retired-keys.md) | An executor that retired keys had outvoted stayed halted after the handover | fixed |
 | [B2472](B2472-an-overtaken-plan-called-enacted.md) | `recovery enact` ended with 0 for a plan that another had overtaken | fixed |
 | [B2500](B2500-a-forced-plan-ignored-a-running-executor.md) | A forced plan ignored a running executor, and lost a saved transfer | fixed |
-| [B2501](B2501-no-recovery-without-the-chain.md) | No recovery keeps the checkpoints of upgraded executors once the chain is lost | open |
+| [B2501](B2501-no-recovery-without-the-chain.md) | No recovery keeps the checkpoints of upgraded executors once the chain is lost | fixed |
 | [B2502](B2502-rekey-failed-after-it-had-replaced-the-key.md) | `charter rekey --finish` said "bad input" after it had replaced the key | fixed |
 | [B2503](B2503-fence-said-to-delete-a-mark.md) | `node fence` said to delete a restored executor's mark | fixed |
 | [B2504](B2504-a-half-adopted-plan-made-the-advice-loop.md) | After a half-adopted forced plan, the advice went in a circle | fixed |
@@ -583,7 +583,7 @@ Each file says how its bug showed, what caused it, how it was fixed, what that c
 | [B2601](B2601-retired-keys-raised-a-false-fork-alarm.md) | Retired orderers' keys raised a fork alarm at executors that had the handover | fixed |
 | [B2610](B2610-a-rival-handover-ends-a-client-of-the-same-process.md) | A rival handover ends another client of the same process | fixed |
 | [B2611](B2611-an-audit-forgets-its-handover.md) | An audit forgets its handover, and accuses every honest executor | fixed |
-| [B2620](B2620-a-half-adopted-forced-plan-cannot-be-replaced.md) | A forced plan that f + 1 executors have adopted cannot be replaced | open |
+| [B2620](B2620-a-half-adopted-forced-plan-cannot-be-replaced.md) | A forced plan that f + 1 executors have adopted cannot be replaced | fixed as far as it can be |
 | [B2630](B2630-lost-proof-files-beside-liars.md) | Lost proof files can still strand a volume beside liars | open |
 | [B2640](B2640-retired-keys-lifted-a-tokens-limits.md) | Retired executors' keys lifted a token's limits | fixed |
 | [B2641](B2641-catching-up-lost-every-race.md) | `follow --catch-up` never ended beside a running follower | fixed |
@@ -594,6 +594,20 @@ Each file says how its bug showed, what caused it, how it was fixed, what that c
 | [B2646](B2646-a-label-named-the-retired-key.md) | After `charter rekey --hsm`, the label `member` names the retired key | fixed |
 | [B2647](B2647-a-losing-follower-exited-in-a-restore.md) | A follower that had lost every race exited during a restore | fixed |
 | [B2648](B2648-an-unsupported-curve-was-called-a-wrong-key.md) | A TLS key on an unsupported curve was called another certificate's | fixed |
+| [B2701](B2701-release-lacked-a-module.md) | The installed release crashed on a payment across banks | fixed |
+| [B2702](B2702-release-lacked-charsets.md) | The installed release refused an encoding that the checkout pays | fixed |
+| [B2703](B2703-a-bulk-with-an-unknown-payee-was-paid.md) | A bulk with a payee that does not exist paid its other rows | fixed |
+| [B2704](B2704-crowded-out-gateway-said-ready.md) | Another program's connections stopped a gateway's payments while `/ready` said 200 | fixed |
+| [B2705](B2705-work-waited-for-a-log.md) | Work waited for a log, with no bound | fixed |
+| [B2706](B2706-dead-links-behind-a-proxy.md) | Behind a TCP proxy, dead links stopped payments for 16 minutes | fixed |
+| [B2707](B2707-ready-but-unreachable.md) | A node said `ready` while nobody else could reach it | fixed |
+| [B2708](B2708-errors-in-german.md) | In German, a node with a missing file stayed halted | fixed |
+| [B2709](B2709-follow-piled-up-sessions.md) | `follow` used up a database's connections | fixed |
+| [B2710](B2710-settings-only-in-simplest-form.md) | A volume with `fsGroup`, and a password file with two hosts, did not work | fixed |
+| [B2711](B2711-a-mistyped-option-may-have-paid.md) | `pay` with a mistyped option said that it may have paid | fixed |
+| [B2713](B2713-a-newcomer-counted-itself.md) | A restarted newcomer to ordering was ready below the tip | fixed |
+| [B2730](B2730-a-chicago-evening-was-booked-next-day.md) | A `camt.053` booked a Chicago evening on the next day | fixed |
+| [B2745](B2745-hedges-went-to-silent-peers.md) | A snapshot's hedges went from one silent peer to the next, and then filled the link | fixed |
 
 ## What the fixes cost together
 

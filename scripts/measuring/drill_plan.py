@@ -38,7 +38,8 @@ def parts_for(size: str) -> dict[str, Part]:
         # A site that loses power closes no connection, so its nodes first fall silent.
         "site": Part(35, [Fault(6000, "pause", site, 14500), Fault(20000, "kill", site, 1000)], burst_at_s=1),
         "wipe": Part(25, [Fault(1000, "wipe", member, 0)]),
-        "replace": Part(20, [Fault(1000, "replace", member, 0)]),
+        # The load must outlast the newcomers' catching up, or the handover would happen on an idle ledger.
+        "replace": Part(70, [Fault(1000, "replace", member, 0)]),
     }
 
 
@@ -73,10 +74,13 @@ class Drill:
         self.parts = {name: part for name, part in parts_for(size).items() if name in only}
         self.starts = starts_of(self.parts.values())
 
-    def options(self, out: Path, burst_rate: int) -> list[object]:
-        """Writes the faults file, and returns what the benchmark and the simulator both take."""
+    def faults_options(self, out: Path) -> list[object]:
+        """Writes the faults file. The benchmark and the simulator both take these options, and the load's."""
         write_faults(out / "drill.csv", list(self.parts.values()))
-        words: list[object] = ["--size", self.size, "--links", "40:1000", "--popularity", "zipf", "--duration", self.starts[-1], "--faults", out / "drill.csv"]
+        return ["--size", self.size, "--links", "40:1000", "--faults", out / "drill.csv"]
+
+    def load_options(self, burst_rate: int) -> list[object]:
+        words: list[object] = ["--popularity", "zipf", "--duration", self.starts[-1]]
         for start, part in zip(self.starts, self.parts.values()):
             if part.burst_at_s is not None:
                 words += ["--burst", f"{start + part.burst_at_s}:{BURST_SECONDS}:{burst_rate}"]

@@ -1,34 +1,51 @@
-import { fromHex, toBase64 } from '../codec/bytes.ts';
+import { fromHex, type Hex, toBase64 } from '../codec/bytes.ts';
 import { instant } from '../codec/instant.ts';
 import { printJson } from '../codec/json.ts';
-import { encode, i64 } from '../codec/layout.ts';
+import { decode, encode, i64 } from '../codec/layout.ts';
 import { holds, isVerdict, NoAnswerError, ProofError, wellFormed } from '../errors.ts';
 import { checkPayment, type PaymentFile, sealsOfPayment } from '../files/payment-file.ts';
-import { type AssetId, formatAmount } from '../ledger/asset.ts';
+import { AssetId, formatAmount } from '../ledger/asset.ts';
 import { type Entry, entryHash } from '../ledger/entry.ts';
 import type { Epoch } from '../ledger/epoch.ts';
 import type { Genesis } from '../ledger/genesis.ts';
 import { TransactionKey, windowOf } from '../ledger/id.ts';
 import type { HoldId } from '../ledger/operation.ts';
-import { type Account, type Asset, emptyBook, type Hold, type MemberBook, RecordKey } from '../ledger/records.ts';
+import {
+  type Account,
+  type Asset,
+  emptyBook,
+  type Hold,
+  type MemberBook,
+  RecordKey,
+  type TicketUse,
+} from '../ledger/records.ts';
 import type { Transaction } from '../ledger/transaction.ts';
-import type { FeedPage } from '../proof/feed.ts';
-import { type Reading, verifyFeedPage, verifyRecord } from '../proof/offline.ts';
+import { type AssetEntry, type AssetFeedPage, placeOf } from '../proof/asset-feed.ts';
+import { type FeedPage, FeedProof } from '../proof/feed.ts';
+import type { Listed, ListPage, Selection } from '../proof/list.ts';
+import { type Reading, verifyAssetFeedPage, verifyFeedPage, verifyListPage, verifyRecord } from '../proof/offline.ts';
+import { type Return, returnOfFirst } from '../proof/return.ts';
 import { isHistoric } from '../proof/seal.ts';
 import type { Statement } from '../proof/statement.ts';
 import { type Answer, answerIn, requirePresent } from './answer.ts';
-import { Floor, type FloorStore } from './floor.ts';
+import { Floor } from './floor.ts';
+import { entriesOf } from './follow.ts';
 import { askAcrossEpochs, fetchHandovers } from './handovers.ts';
 import { type KeyedAnswer, keyedAnswerIn, type TransferOrder } from './keyed-transfer.ts';
-import { isWorthRetrying, Link, pause, proofIn, type Question, type Reply } from './link.ts';
+import { Link, proofIn, type Question, type Reply } from './link.ts';
+import { type PageOptions, pathOfList } from './list-path.ts';
 import { MAX_SEAL_AGE_MILLIS, OrderersTime } from './orderers-time.ts';
 import { type Period, statementIn } from './statement-reply.ts';
+import { type ClientStore, StoredHandovers } from './store.ts';
 
 const USUAL_TIMEOUT_MILLIS = 30_000;
 /** A gateway sends at most 25,000 entries, of about a kilobyte each. */
 const MAX_STATEMENT_BYTES = 48 * 2 ** 20;
+/** A page never splits a block, and so may have 131,072 entries. */
+const MAX_STATEMENT_PAGE_BYTES = 256 * 2 ** 20;
+/** A page of an asset's feed has at most 13,500 entries, and a proof of 5 MB. */
+const MAX_ASSET_PAGE_BYTES = 24 * 2 ** 20;
 const MAX_PAYERS_KEPT = 100_000;
-const QUIET_FEED_PAUSE_MILLIS = 100;
 
 export interface ClientOptions {
   readonly genesis: Genesis;
@@ -36,10 +53,10 @@ export interface ClientOptions {
   readonly gateway: string | URL;
   /** From the gateway's operator, unless it has opened reading. To submit, it must have been made with `--may send`. */
   readonly token?: string;
-  /** The number of the gateway's member, whose payment keys are meant. Without it, the first `transfer` shows that. */
+  /** The number of the gateway's member, whose payment keys are meant. `transfer` and `keyOutcome` need it. */
   readonly member?: number;
-  /** Keeps the floor across restarts. Without one it lasts as long as the client. */
-  readonly floor?: FloorStore;
+  /** Keeps the handovers and the floor across restarts. In Node, use `folderStore` from `granary-ledger/node`. */
+  readonly store: ClientStore;
   /** Carries every request, such as through a proxy. Without it Node uses its `http`, which is several times faster. */
   readonly fetch?: typeof fetch;
   /** Unix milliseconds, by which a seal is judged too old. */
@@ -48,7 +65,6 @@ export interface ClientOptions {
 
 interface Payer {
   readonly scale: number;
-  readonly keys: Account['keys'];
   readonly readIn: Epoch;
 }
 
@@ -72,20 +88,25 @@ export class GranaryClient {
   readonly #now: () => number;
   readonly #orderersTime: OrderersTime;
   readonly #payers = new Map<bigint, Payer>();
-  #member: number | undefined;
+  readonly #scales = new Map<AssetId, Payer>();
+  readonly #handovers: StoredHandovers;
+  readonly #member: number | undefined;
   #mayLackHandover = false;
 
   constructor(options: ClientOptions) {
+    wellFormed(options.store?.keepHandovers !== undefined, "a client needs a store, such as folderStore('granary')");
     this.genesis = options.genesis;
     this.#link = new Link(options.gateway, options.fetch, options.token);
-    this.#floor = new Floor(this.genesis, options.floor);
+    this.#floor = new Floor(this.genesis, options.store);
+    this.#handovers = new StoredHandovers(this.genesis, options.store);
     this.#now = options.now ?? Date.now;
     this.#orderersTime = new OrderersTime(this.#link, this.genesis, this.#now);
     this.#member = options.member;
   }
 
   /** The highest height that this client, or one that shares its store, has seen saved or read. */
-  floor(): Promise<number> {
+  async floor(): Promise<number> {
+    await this.#handovers.load();
     return this.#floor.height();
   }
 
@@ -119,8 +140,9 @@ export class GranaryClient {
   async transfer(key: string, order: TransferOrder, options?: CallOptions): Promise<KeyedAnswer> {
     wellFormed(/^[ -~]{1,255}$/.test(key), 'a payment key has 1 to 255 ASCII characters');
     for (const number of [order.from, order.to, order.amount]) encode(i64, number);
-    const answer = await this.#keyed(options, async (signal) => {
-      const { scale, keys } = await this.#payer(order.from, { ...options, signal });
+    const member = this.#requireMember();
+    return this.#keyed(options, async (signal) => {
+      const { scale } = await this.#payer(order.from, { ...options, signal });
       const amount = formatAmount(order.amount, scale);
       const { from, to, reference } = order;
       return {
@@ -128,26 +150,21 @@ export class GranaryClient {
         path: '/v1/transfers?voucher=true',
         headers: { 'Idempotency-Key': JSON.stringify(key) },
         body: printJson({ from, to, amount, ...(reference ? { reference } : {}) }),
-        believe: (reply) =>
-          keyedAnswerIn(this.genesis, reply, { key, member: this.#member, order: { ...order, keys } }),
+        believe: (reply) => keyedAnswerIn(this.genesis, reply, { key, member, order }),
       };
     });
-    if ('transaction' in answer) this.#member ??= answer.transaction.body.claim?.member;
-    return answer;
   }
 
-  /**
-   * Asks what a key has paid, and never pays. For an unused key the answer is `unknown`, with a problem of status 404.
-   * A used key is `unknown` too, with no such status, until the client knows its `member`.
-   */
-  keyOutcome(key: string, options?: CallOptions): Promise<KeyedAnswer> {
+  /** Asks what a key has paid, and never pays. For an unused key the answer is `unknown`, with a problem of status 404. */
+  async keyOutcome(key: string, options?: CallOptions): Promise<KeyedAnswer> {
+    const member = this.#requireMember();
     return this.#keyed(options, async () => ({
       about: `payment key ${key}`,
       // In a path, the keys "." and ".." would name a folder, however they were encoded.
       path: /^\.\.?$/.test(key)
         ? `/v1/keys?key=${key}&voucher=true`
         : `/v1/keys/${encodeURIComponent(key)}?voucher=true`,
-      believe: (reply) => keyedAnswerIn(this.genesis, reply, { key, member: this.#member }),
+      believe: (reply) => keyedAnswerIn(this.genesis, reply, { key, member }),
     }));
   }
 
@@ -163,6 +180,11 @@ export class GranaryClient {
 
   hold(id: HoldId, options?: CallOptions): Promise<Reading<Hold | undefined>> {
     return this.#record({ type: 'hold', id }, `hold ${id}`, `/v1/holds/${id}`, options);
+  }
+
+  /** Which transaction has used a draft's ticket. It is forgotten after the deadline, so ask `draftOutcome` instead. */
+  ticket(name: Hex, options?: CallOptions): Promise<Reading<TicketUse | undefined>> {
+    return this.#record({ type: 'ticket', name }, `ticket ${name}`, `/v1/tickets/${name}`, options);
   }
 
   /** How long a member's feed is, how many accounts and holds it has, and its highest account (see `nextAccount`). */
@@ -181,29 +203,66 @@ export class GranaryClient {
    * A member's entries as they come, through any outage, until the signal aborts. To resume, give the last one's `sequence + 1`.
    * It throws a RangeError if a handover rules out an entry before its cursor, since another then takes that number.
    */
-  async *follow(member: number, cursor: number, options?: CallOptions): AsyncGenerator<Entry, void> {
+  follow(member: number, cursor: number, options?: CallOptions): AsyncGenerator<Entry, void> {
     let last: Entry | undefined;
     let readIn = this.genesis.epoch;
-    for (let next = cursor > 0 ? cursor - 1 : cursor; !options?.signal?.aborted; ) {
-      try {
-        const { epoch } = this.genesis;
-        const { value: page } = await this.feed(member, next, options);
-        if (last && readIn !== this.genesis.epoch) {
-          const [again] = (await this.feed(member, last.sequence, options)).value.entries;
-          if (!again || entryHash(again) !== entryHash(last))
-            throw new RangeError(
-              `a handover has ruled out entry ${last.sequence} of this feed, and perhaps earlier ones`,
-            );
-        }
-        readIn = epoch;
-        last = page.entries.at(-1) ?? last;
-        next = page.nextCursor;
-        yield* page.entries.filter(({ sequence }) => sequence >= cursor);
-        if (page.entries.length === 0) await pause(QUIET_FEED_PAUSE_MILLIS, options?.signal);
-      } catch (error) {
-        if (!(error instanceof NoAnswerError && isWorthRetrying(error.problem))) throw error;
+    const pageAt = async (next: number) => {
+      const { epoch } = this.genesis;
+      const { value: page } = await this.feed(member, next, options);
+      if (last && readIn !== this.genesis.epoch) {
+        const [again] = (await this.feed(member, last.sequence, options)).value.entries;
+        if (!again || entryHash(again) !== entryHash(last))
+          throw new RangeError(
+            `a handover has ruled out entry ${last.sequence} of this feed, and perhaps earlier ones`,
+          );
       }
-    }
+      readIn = epoch;
+      last = page.entries.at(-1) ?? last;
+      return { ...page, entries: page.entries.filter(({ sequence }) => sequence >= cursor) };
+    };
+    return entriesOf(pageAt, cursor > 0 ? cursor - 1 : cursor, options?.signal);
+  }
+
+  /** An asset's entries at all members, from about 8,000 of the ledger's. The cursor is '0' at first, or any height. */
+  async assetFeed(asset: AssetId, cursor: string, options?: CallOptions): Promise<Reading<AssetFeedPage>> {
+    encode(AssetId, asset);
+    placeOf(cursor);
+    const believe = byProof((proof) => verifyAssetFeedPage(this.genesis, asset, cursor, proof));
+    const path = `/v1/assets/${asset}/entries?proofs=true&cursor=${cursor}`;
+    return this.#read(`the feed of ${asset}`, path, unlessProblem(believe), options, MAX_ASSET_PAGE_BYTES);
+  }
+
+  /**
+   * An asset's entries as they come, through any outage, until the signal aborts. To resume, give the last one's `nextCursor`.
+   * It throws a RangeError if a handover rules out a block that it has passed, since another then takes that height.
+   */
+  followAsset(asset: AssetId, cursor: string, options?: CallOptions): AsyncGenerator<AssetEntry, void> {
+    let passed = { epoch: this.genesis.epoch.number, height: 0 };
+    const pageAt = async (next: string) => {
+      const { value: page, height } = await this.assetFeed(asset, next, options);
+      const epoch = this.genesis.epoch.number;
+      const kept = passed.epoch < epoch ? this.genesis.epochAt(passed.epoch + 1).opening.height : passed.height;
+      if (kept < passed.height) throw new RangeError(`a handover has ruled out the blocks after height ${kept}`);
+      const place = placeOf(page.nextCursor);
+      passed = { epoch, height: Math.min(height, place.index > 0 ? place.height : place.height - 1) };
+      return page;
+    };
+    return entriesOf(pageAt, cursor, options?.signal);
+  }
+
+  /** A page of a member's accounts, an asset's holders or an account's holds, proven complete. */
+  async list<S extends Selection>(
+    selection: S,
+    page: PageOptions = {},
+    options?: CallOptions,
+  ): Promise<Reading<ListPage<Listed<S>>>> {
+    const floor = await this.#floor.height();
+    const believe = byProof((proof) => {
+      const read = verifyListPage(this.genesis, selection, page.cursor, proof);
+      requireAtFloor(read.value.floorHeight, floor);
+      return read;
+    });
+    return this.#read(`a list of ${selection.type}`, pathOfList(selection, page), unlessProblem(believe), options);
   }
 
   /**
@@ -218,13 +277,14 @@ export class GranaryClient {
     const asked = BigInt(number);
     const query = new URLSearchParams({ from: instant(period.fromMillis ?? 0), handovers: 'false' });
     if (period.toMillis !== undefined) query.set('to', instant(period.toMillis));
+    if (period.limit !== undefined) query.set('limit', `${period.limit}`);
     const believe = (reply: Reply) => statementIn(this.genesis, asked, period, reply);
     return this.#read(
       `account ${asked}'s statement`,
       `/v1/accounts/${asked}/statement?${query}`,
       believe,
       options,
-      MAX_STATEMENT_BYTES,
+      period.limit === undefined ? MAX_STATEMENT_BYTES : MAX_STATEMENT_PAGE_BYTES,
     );
   }
 
@@ -257,8 +317,35 @@ export class GranaryClient {
     return read;
   }
 
-  #ask<T>(question: Question<T>, deadline: AbortSignal): Promise<T> {
-    return askAcrossEpochs(this.#link, this.genesis, question, deadline);
+  /**
+   * The operation that pays back the payment which made an entry of the payee's: so many minor units of it, or else all.
+   * Sign it with the payee's keys, and submit it as any other.
+   */
+  async returnOf(
+    entry: Pick<Entry, 'account' | 'member' | 'sequence'>,
+    amount?: bigint,
+    options?: CallOptions,
+  ): Promise<Return> {
+    const { proof } = await this.feed(entry.member, entry.sequence, options);
+    return returnOfFirst(this.genesis, decode(FeedProof, proof), entry.account, amount);
+  }
+
+  /** Any member's customer can use up a key of the same name there, so an outcome means nothing without its member. */
+  #requireMember(): number {
+    wellFormed(
+      this.#member !== undefined,
+      'a payment key needs the option "member": the number of the gateway\'s member',
+    );
+    return this.#member;
+  }
+
+  async #ask<T>(question: Question<T>, deadline: AbortSignal): Promise<T> {
+    await this.#handovers.load();
+    try {
+      return await askAcrossEpochs(this.#link, this.genesis, question, deadline);
+    } finally {
+      await this.#handovers.keep();
+    }
   }
 
   /** A floor that a handover has ruled out gets no proof, so after a read times out the next one asks for the handovers. */
@@ -275,7 +362,7 @@ export class GranaryClient {
           if (!(error instanceof NoAnswerError || isVerdict(error))) throw error;
         });
       }
-      const floor = await this.#floor.height();
+      const floor = await this.floor();
       const path = `${request.path}${request.path.includes('?') ? '&' : '?'}floor=${floor}`;
       try {
         return await this.#ask({ ...request, path, believe: believeAt(floor) }, deadline);
@@ -327,17 +414,23 @@ export class GranaryClient {
     }
   }
 
-  /** Within an epoch a payer's scale never changes. Its keys do, but they matter only until the member is known. */
+  /** Within an epoch a payer's scale never changes. */
   async #payer(number: bigint, options: CallOptions): Promise<Payer> {
     const known = this.#payers.get(number);
     const readIn = this.genesis.epoch;
-    if (known?.readIn === readIn && this.#member !== undefined) return known;
+    if (known?.readIn === readIn) return known;
     const { value: account } = await this.account(number, options);
-    const asset = account && (await this.asset(account.asset, options)).value;
-    wellFormed(account !== undefined && asset !== undefined, `there is no account ${number}`);
-    if (this.#payers.size >= MAX_PAYERS_KEPT) this.#payers.clear();
-    const payer = { scale: asset.goods.scale, keys: account.keys, readIn };
+    wellFormed(account !== undefined, `there is no account ${number}`);
+    const kept = this.#scales.get(account.asset);
+    const scale = kept?.readIn === readIn ? kept.scale : (await this.asset(account.asset, options)).value?.goods.scale;
+    wellFormed(scale !== undefined, `there is no asset ${account.asset}`);
+    if (this.#payers.size >= MAX_PAYERS_KEPT) {
+      this.#payers.clear();
+      this.#scales.clear();
+    }
+    const payer = { scale, readIn };
     this.#payers.set(number, payer);
+    this.#scales.set(account.asset, payer);
     return payer;
   }
 
@@ -398,7 +491,15 @@ function byProof<T>(verify: (proof: Uint8Array) => T): (reply: Reply) => T | und
   };
 }
 
-async function within<T>(options: CallOptions | undefined, run: (deadline: AbortSignal) => Promise<T>): Promise<T> {
+/** A problem's proof is of a record that is missing, and must not be taken for a false page. */
+function unlessProblem<T>(believe: (reply: Reply) => T | undefined): (reply: Reply) => T | undefined {
+  return (reply) => (reply.code === undefined ? believe(reply) : undefined);
+}
+
+export async function within<T>(
+  options: CallOptions | undefined,
+  run: (deadline: AbortSignal) => Promise<T>,
+): Promise<T> {
   const { timeoutMillis = USUAL_TIMEOUT_MILLIS, signal } = options ?? {};
   const deadline = new AbortController();
   const end = () => deadline.abort();

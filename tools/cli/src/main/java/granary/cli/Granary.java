@@ -1,6 +1,7 @@
 package granary.cli;
 
 import granary.cli.ending.ExitRule;
+import granary.cli.ending.ThisTry;
 import granary.cli.operate.AmendCommand;
 import granary.cli.operate.CeremonyCommand;
 import granary.cli.operate.CharterCommand;
@@ -27,6 +28,7 @@ import granary.cli.settle.AssetCommand;
 import granary.cli.settle.HoldCommand;
 import granary.cli.settle.KeyCommand;
 import granary.cli.settle.NettingCommand;
+import granary.cli.settle.ReturnCommand;
 import granary.cli.settle.RouteCommand;
 import granary.cli.settle.TradeCommand;
 import granary.cli.settle.TransferCommand;
@@ -108,6 +110,7 @@ public final class Granary extends BaseCommand {
                 KeyCommand.class,
                 AssetCommand.class,
                 AccountCommand.class,
+                ReturnCommand.class,
                 HoldCommand.class,
                 TradeCommand.class,
                 RouteCommand.class,
@@ -143,7 +146,12 @@ public final class Granary extends BaseCommand {
     }
 
     private static CommandLine with(List<Class<?>> subcommands) {
-        var commands = new CommandLine(new Granary());
+        CommandLine commands = new CommandLine(new Granary()) {
+            @Override
+            public int execute(String... args) {
+                return ThisTry.run(() -> super.execute(args));
+            }
+        };
         commands.getCommandSpec().version(Release.VERSION);
         subcommands.forEach(commands::addSubcommand);
         return commands;

@@ -7,8 +7,11 @@ import granary.cli.BankMessage.Payment;
 import granary.cli.GatewayCaller.Reply;
 import granary.cli.terminal.ExitCode;
 import java.io.IOException;
+import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.OffsetDateTime;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -191,6 +194,27 @@ class BankFilesIT extends GatewayFixture {
     }
 
     @Test
+    void aPaymentBeyondADailyLimitIsRejectedAndMayBeSentInAnotherFile() {
+        String options = "gateway token create daily --may pay --daily %s=25 --zone UTC".formatted(USD);
+        String token = granary(network.dir(), options.split(" ")).get("token").stringValue();
+        List<Payment> later = List.of(new Payment("B", payee, "15.01"), new Payment("C", payee, "15"));
+
+        try (var limited = new GatewayCaller(process.url().orElseThrow().toString(), token)) {
+            assertThat(Stream.of(
+                                    paying("morning", payer, List.of(new Payment("A", payee, "10.0"))),
+                                    paying("noon", payer, later))
+                            .map(file -> BankMessage.of(
+                                            limited.payFile(WAIT, file).join().text())
+                                    .statuses()))
+                    .containsExactly("ACSC ACSC", "PART RJCT AM14 ACSC");
+        }
+
+        assertThat(gateway.balance(payee)).isEqualTo("25.00");
+        assertThat(pay(paying("evening", payer, later.subList(0, 1))).statuses())
+                .isEqualTo("ACSC ACSC");
+    }
+
+    @Test
     void aTokensLimitsBindEveryPaymentOfAFileAndTheirSum() throws IOException {
         String options = "gateway token create files --may sign --accounts %d --ceiling %s=20".formatted(payer, USD);
         String token = granary(network.dir(), options.split(" ")).get("token").stringValue();
@@ -268,6 +292,34 @@ class BankFilesIT extends GatewayFixture {
         assertThat(received.all("//AddtlNtryInf")).isEqualTo(received.all("//Ustrd"));
         assertThat(received.all("//Ustrd")).containsExactly("Blé & <orge>", "é".repeat(66) + "+", "no ? XML");
         assertThat(received.all("//DbtrAcct/Id/Othr/Id")).hasSize(4).containsOnly(Long.toString(payer));
+    }
+
+    /** B2730. At any moment, one of these two offsets has another date than UTC. */
+    @Test
+    void aStatementHasItsDaysInTheOffsetOfItsPeriod() throws IOException {
+        pay(paying("zoned", payer, List.of(new Payment("Z-1", payee, "1"))));
+
+        for (ZoneOffset offset : List.of(ZoneOffset.ofHours(-12), ZoneOffset.ofHours(12))) {
+            String from = "2020-01-01T00:00:00" + offset;
+            terminal.run("statement %d --from %s --out ~/zoned.xml", payee, from)
+                    .done();
+            String served = gateway.get("/v1/accounts/%d/statement?format=camt.053&from=%s"
+                            .formatted(payee, from.replace("+", "%2B")))
+                    .text();
+
+            for (String xml : List.of(served, Files.readString(network.dir().resolve("zoned.xml")))) {
+                BankMessage statement = BankMessage.of(xml);
+                List<String> days = statement.all("//AccptncDtTm | //ToDtTm").stream()
+                        .map(time -> OffsetDateTime.parse(time)
+                                .withOffsetSameInstant(offset)
+                                .toLocalDate()
+                                .toString())
+                        .toList();
+                assertThat(statement.all("//Bal[.//Cd='CLBD']/Dt/Dt | //BookgDt/Dt"))
+                        .hasSize(2)
+                        .isEqualTo(days);
+            }
+        }
     }
 
     @Test
@@ -358,6 +410,21 @@ class BankFilesIT extends GatewayFixture {
         terminal.run("pay ~/file.xml").wasStoppedInDoubt("file.xml");
         Files.delete(network.dir().resolve("file.xml"));
         terminal.run("pay ~/file.xml").wasStoppedInDoubt("file.xml");
+    }
+
+    /** B2702. This failed only in the release, whose runtime lacked the charset. */
+    @Test
+    void aFileInEbcdicIsPaid() throws IOException {
+        String file =
+                paying("ebcdic", payer, List.of(new Payment("A", payee, "1"))).replaceFirst("^<\\?xml.*?>", "");
+        Files.writeString(
+                network.dir().resolve("file.xml"),
+                "<?xml version='1.0' encoding='IBM500'?>" + file,
+                Charset.forName("IBM500"));
+
+        terminal.run("pay ~/file.xml").done();
+
+        assertThat(gateway.balance(payee)).isEqualTo("1.00");
     }
 
     private List<Payment> cents(int count) {

@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import granary.member.node.ClassPath;
 import granary.member.node.JvmOptions;
+import granary.member.node.NodeCache;
+import granary.protocol.curve.VectorSupport;
 import granary.protocol.genesis.Layer;
+import granary.protocol.membership.Directory;
 import granary.runtime.DirectorySource;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -14,28 +17,49 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A training run that fails only costs a warning and slower starts, so no other test would notice it. */
+/** A cache that is not made, or that a node's JVM refuses, only costs slower starts, so no other test would notice it. */
 class ClassCacheIT {
+    /** It has no class of the tests' around it, so that it runs from a source file. */
+    private static final String PROGRAM = """
+            void main() throws Exception {
+                %s.areWide();
+                Class.forName("jdk.incubator.vector.LongVector");
+            }
+            """.formatted(VectorSupport.class.getName());
+
     @Test
-    void theTrainingRunLeavesACache(@TempDir Path folder) throws IOException {
+    void everyKindOfNodeTakesTheCacheAndStillHasTheVectorApi(@TempDir Path folder) throws IOException {
         var jars = new ArrayList<>(ClassPath.ofNode().entries());
         jars.removeIf(Files::isDirectory);
         // The cache is put beside the first jar.
         jars.set(0, Files.copy(jars.getFirst(), folder.resolve("first.jar")));
-        var words = new ArrayList<>(
-                List.of(Path.of(System.getProperty("java.home"), "bin", "java").toString()));
-        var plan = new NetworkPlan(NetworkPlan.Size.SMALL, 1000, 1_000_000, NetworkPlan.Signing.SHARED);
-        try (var network = LocalNetwork.create(folder.resolve("network"), plan)) {
-            words.addAll(JvmOptions.preparedIn(folder)
-                    .onSharedMachine(
-                            Layer.STORAGE, DirectorySource.of(network.genesis()).directory()));
+        var classPath = new ClassPath(jars);
+        JvmOptions options = JvmOptions.preparedIn(folder);
+
+        NodeCacheBuilder.makeIfMissing(classPath, options);
+
+        List<String> cacheFlags = NodeCache.of(classPath).flags();
+        assertThat(cacheFlags).as("the options that name the cache").isNotEmpty();
+        Directory directory = smallDirectory(folder.resolve("network"));
+        Path program = Files.writeString(folder.resolve("Program.java"), PROGRAM);
+        for (Layer layer : List.of(Layer.STORAGE, Layer.EXECUTION)) {
+            for (List<String> flags :
+                    List.of(options.onSharedMachine(layer, directory), options.onOwnMachine(layer, directory))) {
+                var words = new ArrayList<>(cacheFlags);
+                words.addAll(flags);
+                // In this mode a JVM that cannot use the cache does not start.
+                words.addAll(List.of("-XX:AOTMode=on", program.toString()));
+                Process java = JavaCommand.java(List.of(), classPath, words).start();
+                String output = String.join("\n", java.inputReader().readAllLines());
+                assertThat(java.onExit().join().exitValue()).as(output).isZero();
+            }
         }
-        var java = new ProcessBuilder(words).directory(folder.toFile()).redirectErrorStream(true);
-        java.environment().put("CLASSPATH", new ClassPath(jars).toString());
-        var cache = new ClassCache(jars);
+    }
 
-        cache.makeIfMissing(java);
-
-        assertThat(cache.flags()).as("the options that name the cache").isNotEmpty();
+    private static Directory smallDirectory(Path folder) {
+        var plan = new NetworkPlan(NetworkPlan.Size.SMALL, 1000, 1_000_000, NetworkPlan.Signing.SHARED);
+        try (var network = LocalNetwork.create(folder, plan)) {
+            return DirectorySource.of(network.genesis()).directory();
+        }
     }
 }

@@ -1,12 +1,16 @@
 package granary.gateway.api;
 
+import granary.client.interbank.PaymentRouter;
 import granary.client.trade.Amounts;
+import granary.gateway.access.DailyLimits;
 import granary.gateway.access.SpendingTotal;
 import granary.gateway.access.TokenGrant;
 import granary.gateway.http.Problem;
 import granary.gateway.http.RequestFields;
 import granary.protocol.crypto.Signer;
 import granary.protocol.genesis.Genesis;
+import granary.protocol.register.Account;
+import granary.protocol.transaction.AccountStatus;
 import granary.protocol.transaction.AssetId;
 import granary.protocol.transaction.Operation;
 import granary.protocol.transaction.Origins;
@@ -14,6 +18,8 @@ import granary.protocol.transaction.TransactionBody;
 import granary.protocol.transaction.TransactionId;
 import java.math.BigDecimal;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 
 /** A transfer as a caller requested it. The amount is still text, because its scale depends on the payer's asset. */
@@ -31,8 +37,40 @@ record TransferOrder(long from, long to, String amount, Optional<AssetId> asset,
                 TransactionLabels.of(fields));
     }
 
-    /** Builds the transaction's body. The payee is not checked: the ledger does that, and gives a receipt. */
-    TransactionBody body(PayerReader.Payer payer, Genesis genesis, SpendingTotal spending, TransactionId otherwise) {
+    /**
+     * Returns the payee, and throws if the transfer cannot settle whatever the balances are. A bulk asks this before it begins,
+     * since its other transfers would be paid. A freeze, like a lack of funds, may end before the transfer runs.
+     */
+    Account requirePayable(Map<Long, Account> present, PaymentRouter router) {
+        Account payer = Objects.requireNonNull(present.get(from));
+        Account payee = present.get(to);
+        if (from == to) {
+            throw Problem.BAD_REQUEST.because("an account cannot pay itself");
+        } else if (payee == null) {
+            throw Problem.UNKNOWN_ACCOUNT.because("there is no account " + to);
+        }
+        for (Account account : List.of(payer, payee)) {
+            if (account.status() == AccountStatus.CLOSED) {
+                throw Problem.ACCOUNT_CLOSED.because("account %d is closed".formatted(account.number()));
+            }
+        }
+        // The token may have no right to learn what the payee holds.
+        if (!payee.asset().equals(payer.asset())
+                && router.between(payer.asset(), payee.asset()).isEmpty()) {
+            throw Problem.WRONG_ASSET.because(
+                    "account %d does not hold %s, and this gateway has no route to it. See: granary route --help"
+                            .formatted(to, payer.asset()));
+        }
+        return payee;
+    }
+
+    /** Builds the transaction's body. The payee is not checked here: the ledger does that, and gives a receipt. */
+    TransactionBody body(
+            PayerReader.Payer payer,
+            Genesis genesis,
+            SpendingTotal spending,
+            DailyLimits daily,
+            PaymentRequest.Stamp stamp) {
         if (payer.signers().size() < payer.threshold()) {
             throw Problem.MISSING_SIGNER.because("account %d needs %d of its keys, and the gateway has %d: use a draft"
                     .formatted(from, payer.threshold(), payer.signers().size()));
@@ -42,14 +80,17 @@ record TransferOrder(long from, long to, String amount, Optional<AssetId> asset,
                     "account %d holds %s, not %s".formatted(from, payer.asset(), asset.orElseThrow()));
         }
         long minorUnits = Amounts.parse(amount, payer.scale());
-        spending.add(from, payer.asset(), BigDecimal.valueOf(minorUnits, payer.scale()));
+        BigDecimal moved = BigDecimal.valueOf(minorUnits, payer.scale());
+        spending.add(from, payer.asset(), moved);
+        TransactionId id = labels.id().orElse(stamp.id());
         return new TransactionBody(
                 TransactionBody.networkTag(genesis),
-                labels.id().orElse(otherwise),
+                id,
                 from,
                 payer.signers().stream().map(Signer::publicKey).toList(),
                 List.of(new Operation.Transfer(from, to, minorUnits)),
                 labels.reference(),
-                labels.memo());
+                labels.memo(),
+                stamp.claim().withCharges(daily.chargesFor(Map.of(payer.asset(), moved), id)));
     }
 }

@@ -2,15 +2,19 @@ package granary.gateway.http;
 
 import granary.backoffice.iso20022.XmlDocument;
 import granary.client.answer.Answer;
+import granary.gateway.access.DailyLimits;
 import granary.gateway.access.TokenGrant;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.genesis.Epoch;
+import granary.protocol.genesis.Timing;
 import granary.protocol.transaction.TransactionKey;
 import io.javalin.http.Context;
 import java.io.BufferedWriter;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStreamWriter;
 import java.io.Writer;
+import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.time.DateTimeException;
 import java.time.Duration;
@@ -18,14 +22,16 @@ import java.time.Instant;
 import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.StringJoiner;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.function.IntToLongFunction;
 import java.util.function.ToLongFunction;
 import java.util.regex.Pattern;
 import org.eclipse.jetty.ee10.servlet.ServletContextRequest;
-import org.eclipse.jetty.util.BufferUtil;
 import org.eclipse.jetty.util.Fields;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
@@ -39,6 +45,8 @@ public final class ApiCall {
     private static final int USUAL_WAIT_SECONDS = 30;
     private static final int MAX_WAIT_SECONDS = 120;
     private static final Pattern NUMBER = Pattern.compile("[0-9]{1,18}");
+
+    private static final Duration LEAST_LOG_PATIENCE = Duration.ofSeconds(2);
 
     private static final int HASH_DIGITS = 64;
     private static final int ROUTE_HASH_DIGITS = 16;
@@ -106,6 +114,10 @@ public final class ApiCall {
         return notes.caller().grant();
     }
 
+    public DailyLimits dailyLimits(Timing timing) {
+        return DailyLimits.of(notes.caller().sha256(), grant(), timing);
+    }
+
     /** Returns whether the caller's token has neither been revoked nor expired since the request began. */
     public boolean isStillAdmitted() {
         return admission.stillKnows(context, notes, this::timeLeft);
@@ -124,7 +136,11 @@ public final class ApiCall {
      */
     public void logSignatures(List<TransactionKey> signed) {
         admission.logSignature(
-                notes.caller(), signatureLine(signed, HASH_DIGITS), bodyLength + STORED_BYTES * signed.size());
+                notes.caller(),
+                signatureLine(signed, HASH_DIGITS),
+                bodyLength + STORED_BYTES * signed.size(),
+                logPatience());
+        beginSending();
     }
 
     /**
@@ -136,29 +152,24 @@ public final class ApiCall {
         ObjectNode line = signatureLine(signed, ROUTE_HASH_DIGITS);
         int bytes = Json.bytes(line).length + 1;
         allow.accept(bytes);
-        admission.logSignature(notes.caller(), line, bytes);
+        admission.logSignature(notes.caller(), line, bytes, logPatience());
+    }
+
+    /** A wait that is merely used up must not look like a failed disk. */
+    private Duration logPatience() {
+        return Collections.max(List.of(timeLeft(), LEAST_LOG_PATIENCE));
     }
 
     /** Must be called before a note is sent that has no line in the log. */
     public void admitNote() {
         requireStillAdmitted();
         admission.store(notes.caller(), STORED_BYTES);
+        beginSending();
     }
 
-    /**
-     * Whether the caller has closed its connection. The body must have been read. Looking may take a byte of a pipelined
-     * request, and the connection then ends with this answer.
-     */
-    public boolean isAbandoned() {
-        try {
-            int count = RequestAdmission.connectionOf(context).fill(BufferUtil.allocate(1));
-            if (count != 0) {
-                context.header("Connection", "close");
-            }
-            return count < 0;
-        } catch (IOException _) {
-            return true;
-        }
+    /** Must be called before anything else is sent to the ledger, or an error would say that nothing was. */
+    public void beginSending() {
+        notes.beginSending();
     }
 
     /** Counts the outcome of a transaction that this request sent. */
@@ -285,11 +296,9 @@ public final class ApiCall {
         share.hold(MemoryCosts.ofJson(bodyLength) + bytes);
     }
 
-    /** Reads a body of XML, and charges the request the memory for parsing it. */
-    public byte[] xmlBody() {
-        byte[] body = bodyBytes(Problem.BAD_REQUEST);
-        share.hold(MemoryCosts.ofXml(body.length));
-        return body;
+    /** Has the body parsed as it arrives. The parser must charge the memory of what it keeps. */
+    public <T> T streamedBody(Function<InputStream, T> parser) {
+        return new RequestBody(context, maxBodyBytes, share, this::timeLeft).parse(Problem.BAD_REQUEST, parser::apply);
     }
 
     public void streamXml(XmlDocument document) {
@@ -318,6 +327,15 @@ public final class ApiCall {
     public void answerUnknown(JsonNode json) {
         markUnknown();
         answer(json);
+    }
+
+    /** Links to the next page, as RFC 8288 does: this request, with some of its parameters changed. */
+    public void linkToNext(Map<String, String> changed) {
+        var parameters = new TreeMap<>(changed);
+        query.forEach(field -> parameters.putIfAbsent(field.getName(), field.getValue()));
+        var target = new StringJoiner("&", "<" + context.req().getRequestURI() + "?", ">; rel=\"next\"");
+        parameters.forEach((name, value) -> target.add(name + "=" + URLEncoder.encode(value, StandardCharsets.UTF_8)));
+        context.header("Link", target.toString());
     }
 
     public void markUnknown() {

@@ -36,6 +36,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,6 +55,10 @@ final class BatchFetcher implements EarlyFetcher.Owner {
     private final EvidenceStore evidenceStore;
     private final ExecutionQueue.Listener listener;
     private final PieceFetcher fetcher;
+
+    /** This fetches instead while a missed block still awaits a batch, since every answer then queues behind that block's. */
+    private final PieceFetcher backlog;
+
     private final ForwardedPieces forwarded;
     private final LateForwarders lateForwarders;
     private final PrefetchBudget prefetch;
@@ -75,6 +80,7 @@ final class BatchFetcher implements EarlyFetcher.Owner {
         this.listener = listener;
         epoch = verifier.epoch();
         fetcher = priority == Priority.LIVE ? new PieceFetcher(verifier, host) : PieceFetcher.forRepair(verifier, host);
+        backlog = priority == Priority.LIVE ? PieceFetcher.forBacklog(verifier, host) : fetcher;
         forwarded =
                 new ForwardedPieces(verifier.batches().code(), epoch.storage().faults(), epoch.capacity());
         lateForwarders = new LateForwarders(host.clock());
@@ -85,11 +91,15 @@ final class BatchFetcher implements EarlyFetcher.Owner {
 
     void enter(Verifier next) {
         epoch = next.epoch();
-        fetcher.enter(next);
+        fetchers().forEach(each -> each.enter(next));
         prefetch.enter(epoch);
         forwarded.sizeFor(epoch.capacity());
         checker.enter(next);
         earlyFetcher.enter(next);
+    }
+
+    void connected(Peer peer) {
+        backlog.connected(peer);
     }
 
     void onNotarized(Block block) {
@@ -114,14 +124,13 @@ final class BatchFetcher implements EarlyFetcher.Owner {
 
     /** The caller has checked the certificate that these batches come from. */
     List<BatchDelivery> deliver(BlockHeader block, List<CertifiedBatch> batches) {
-        boolean inBulk = epoch.version() >= ProtocolVersions.THIRD
-                && host.clock().wallMillis() - block.timeMillis() > MISSED_MILLIS;
+        boolean inBulk = isMissed(block.timeMillis()) && epoch.version() >= ProtocolVersions.THIRD;
         var missed = new ArrayList<CertifiedBatch>();
         List<BatchDelivery> deliveries = batches.stream()
-                .map(batch -> deliver(batch, inBulk ? missed : null))
+                .map(batch -> deliver(batch, block.timeMillis(), inBulk ? missed : null))
                 .toList();
         if (!missed.isEmpty()) {
-            fetcher.fetchAll(missed, fetched -> fetched.forEach(this::onFetched));
+            backlog.fetchAll(missed, fetched -> fetched.forEach(this::onFetched));
         }
         checker.dispatch();
         return deliveries;
@@ -134,13 +143,13 @@ final class BatchFetcher implements EarlyFetcher.Owner {
     }
 
     void abandonAll() {
-        fetcher.cancelAll();
+        fetchers().forEach(PieceFetcher::cancelAll);
         awaited.clear();
         checker.forgetOrdered();
     }
 
     void receive(Peer holder, PiecesAnswer answer) {
-        fetcher.receive(holder, answer);
+        fetchers().forEach(each -> each.receive(holder, answer));
         earlyFetcher.receive(holder, answer);
         checker.dispatch();
     }
@@ -174,12 +183,20 @@ final class BatchFetcher implements EarlyFetcher.Owner {
         var _ = checker.withdraw(batch);
     }
 
+    private boolean isMissed(long blockMillis) {
+        return host.clock().wallMillis() - blockMillis > MISSED_MILLIS;
+    }
+
+    private Stream<PieceFetcher> fetchers() {
+        return Stream.of(fetcher, backlog).distinct();
+    }
+
     private void keep(NodeId holder, Store store, boolean mayCheckAhead) {
         BatchHeader header = store.signedHeader().header();
         Hash batch = header.id();
         lateForwarders.onPiece(holder, prefetch.isOrdered(batch));
         if (awaited.containsKey(batch)) {
-            fetcher.receive(holder, new Pieces(batch, List.of(store.piece())));
+            fetchers().forEach(each -> each.receive(holder, new Pieces(batch, List.of(store.piece()))));
         } else if (prefetch.isChecking(batch)) {
             forwarded.keep(holder, batch, store, host.clock().wallMillis());
         } else if (prefetch.wants(batch, header)) {
@@ -197,7 +214,7 @@ final class BatchFetcher implements EarlyFetcher.Owner {
     }
 
     /** A batch of which no piece is at hand is only added to {@code missed}, if there is such a list. */
-    private BatchDelivery deliver(CertifiedBatch certified, @Nullable List<CertifiedBatch> missed) {
+    private BatchDelivery deliver(CertifiedBatch certified, long blockMillis, @Nullable List<CertifiedBatch> missed) {
         Hash batch = certified.id();
         BatchDelivery shared = awaited.get(batch);
         if (shared != null) {
@@ -206,6 +223,7 @@ final class BatchFetcher implements EarlyFetcher.Owner {
         BatchDelivery early = prefetch.claim(batch, certified.header());
         BatchDelivery delivery = early == null ? new BatchDelivery(batch) : early;
         delivery.certified = certified;
+        delivery.blockMillis = blockMillis;
         if (delivery.transactions == null) {
             delivery.orderedMillis = host.clock().steadyMillis();
             awaited.put(batch, delivery);
@@ -239,8 +257,12 @@ final class BatchFetcher implements EarlyFetcher.Owner {
     private void fetch(BatchDelivery delivery, CertifiedBatch certified, SortedMap<NodeId, Piece> fromCheck) {
         SortedMap<NodeId, Piece> atHand = forwarded.take(delivery.batch);
         atHand.putAll(fromCheck);
-        fetcher.fetch(
-                certified, atHand, pieces -> checker.add(new Ordered(delivery, certified.signedHeader(), pieces)));
+        boolean hasBacklog = isMissed(awaited.values().iterator().next().blockMillis);
+        (hasBacklog ? backlog : fetcher)
+                .fetch(
+                        certified,
+                        atHand,
+                        pieces -> checker.add(new Ordered(delivery, certified.signedHeader(), pieces)));
     }
 
     private void onFetched(FetchedBatch batch) {

@@ -17,6 +17,7 @@ import granary.protocol.register.OpeningAccounts.Opening;
 import granary.protocol.transaction.AccountStatus;
 import granary.protocol.transaction.AssetId;
 import granary.protocol.transaction.Goods;
+import granary.protocol.transaction.IssuerPowers;
 import granary.protocol.transaction.Keyring;
 import granary.protocol.transaction.Operation.DefineAsset;
 import java.math.BigInteger;
@@ -64,6 +65,7 @@ class OpeningAccountsTest {
         assertRefused("repeat", List.of(ASSETS.getFirst(), ASSETS.getFirst()), 0);
         assertRefused("not a founding account of that member", ASSETS, 2);
         assertRefused("not a founding account of that member", List.of(new DefineAsset(DOLLARS, CENTS, 1)), 1);
+        assertRefused("no powers in that version", List.of(new DefineAsset(DOLLARS, CENTS, 0, IssuerPowers.FREEZE)), 0);
         assertRefused("more founding accounts than its capacity", ASSETS, 0, 2, 4);
         assertThatThrownBy(() -> dollars(0, -1)).hasMessageContaining("negative");
     }
@@ -92,7 +94,7 @@ class OpeningAccountsTest {
         return new Opening(number, DOLLARS, KEYS, balance);
     }
 
-    /** In a network of two members, which may have two accounts each. */
+    /** In a network of version 2 with two members, which may have two accounts each. */
     private static List<RegisterRecord> records(OpeningAccounts accounts, OpeningAccountsDigest pin) {
         Genesis sample = Samples.GENESIS;
         var genesis = new Genesis(
@@ -106,7 +108,7 @@ class OpeningAccountsTest {
                 List.of(sample.ordering(), sample.storage(), sample.execution()),
                 pin);
         var records = new ArrayList<RegisterRecord>();
-        accounts.forEachRecord(genesis, records::add);
+        accounts.forEachRecord(genesis.atVersion(2), records::add);
         return records;
     }
 }

@@ -46,6 +46,11 @@ public final class Transport {
         var _ = OpenSsl.isAvailable();
     }
 
+    /** Computes the tables from which the JDK makes a key for TLS. */
+    public static void preloadKeyGenerator() {
+        var _ = LinkKey.newPair();
+    }
+
     public static EventLoopGroup eventLoops(String name, int threads) {
         return new MultiThreadIoEventLoopGroup(
                 threads,
@@ -72,7 +77,7 @@ public final class Transport {
                 .childHandler(initializer(accepted));
     }
 
-    /** TCP keepalive detects dead links in the kernel, so that an idle link never wakes the process. */
+    /** TCP keepalive finds a dead machine sooner than {@link LinkLiveness} does, and without waking the process. */
     static void tune(Channel channel) {
         ChannelConfig config = channel.config();
         // Netty's default costs a fifth more for each message, in a node that runs mostly unoptimised code.

@@ -159,7 +159,8 @@ public final class MultiHostTrial {
                         founders,
                         committees,
                         accounts)
-                .with(plan.terms().volumes());
+                .with(plan.terms().volumes())
+                .asTrial(true);
     }
 
     private void createNode(Genesis genesis, NodeId node, NetworkFolder networkFolder, boolean sharedMachine)
@@ -168,7 +169,7 @@ public final class MultiHostTrial {
         NodeFiles files = networkFolder.files(node);
         KeyFile.create(files.keyFile(), nodeKeys.nodeSeed(node));
         files.create(genesis, node);
-        networkFolder.configure(node, sharedMachine, IndexMode.OFF);
+        networkFolder.configure(node, sharedMachine, IndexMode.suggestedFor(node, genesis));
     }
 
     private TrialHost hostOf(NodeId node) {

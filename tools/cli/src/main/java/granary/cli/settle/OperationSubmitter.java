@@ -84,18 +84,15 @@ final class OperationSubmitter implements OptionalName {
     @Mixin
     private TimeoutOption timeout;
 
-    private boolean hasSent;
-
     static ObjectNode operation(String type) {
         return JsonNodeFactory.instance.objectNode().put("type", type);
     }
 
     @Override
     public boolean mayBeNamed(List<String> misread) {
-        return hasSent
-                || Stream.concat(Stream.ofNullable(givenId), misread.stream())
-                        .anyMatch(word -> LIKE_AN_ID.matcher(word).find()
-                                && !OTHER_UUID.matcher(word).matches());
+        return Stream.concat(Stream.ofNullable(givenId), misread.stream())
+                .anyMatch(word -> LIKE_AN_ID.matcher(word).find()
+                        && !OTHER_UUID.matcher(word).matches());
     }
 
     /** Submits or drafts an operation, which is given in the form that {@link OperationJson} reads. */
@@ -133,7 +130,6 @@ final class OperationSubmitter implements OptionalName {
             var sent = new SentOrders(ledger.dir());
             SignedOrder order = sent.keptOr(id, request(), () -> make.apply(context));
             session.prepareToSend(order.transaction());
-            hasSent = true;
             var rivals = new RivalCheck(session, deadline);
             return delivery.send(
                     order,
@@ -174,8 +170,8 @@ final class OperationSubmitter implements OptionalName {
     }
 
     private TransactionId id(LedgerAccess ledger, LongSupplier nowMillis) {
-        if (givenId != null && drafting.liesAhead()) {
-            throw new SetupException("an id holds its own time, so give either --id or --at");
+        if (givenId != null && drafting.hasTimes()) {
+            throw new SetupException("an id holds its own time, so give either --id or --at and --until");
         }
         String text = givenId;
         return text == null
@@ -184,9 +180,9 @@ final class OperationSubmitter implements OptionalName {
     }
 
     private void requireSendable(long opensMillis, ClientSession session, CommandDeadline deadline) {
-        if (drafting.liesAhead()) {
+        if (drafting.hasTimes()) {
             throw new SetupException(
-                    "--at is for drafts. Add --draft FILE, and later: granary trade submit FILE --wait");
+                    "--at is for drafts, and so is --until. Add --draft FILE, and later: granary trade submit FILE --wait");
         }
         if (session.millisUntil(opensMillis, deadline) > timeout.duration().toMillis()) {
             throw new SetupException(
@@ -212,7 +208,9 @@ final class OperationSubmitter implements OptionalName {
         Draft signed = draft.signedBy(givenKeys(context.names()))
                 .signedBy(context.ledger().wallet());
         if (!signed.missing().isEmpty()) {
-            throw missing(signed.missing().stream().map(signed::nameOf).collect(Collectors.joining(", or the ")));
+            String keys = signed.missing().stream().map(signed::nameOf).collect(Collectors.joining(", or the "));
+            throw new TradeException(
+                    TradeException.Reason.MISSING_SIGNER, missing(keys).getMessage() + signed.consentAdvice());
         }
         return SignedOrder.of(signed);
     }

@@ -2,6 +2,7 @@ package granary.cli.settle;
 
 import granary.cli.ending.Ending;
 import granary.cli.ending.ResultFile;
+import granary.cli.ending.ThisTry;
 import granary.cli.ending.UnfinishedException;
 import granary.cli.folder.ClientSession;
 import granary.cli.folder.LedgerAccess;
@@ -38,8 +39,10 @@ record OrderSubmitter(
         // The id is printed before the transaction is sent, so that a user who interrupts the command can still learn
         // the outcome.
         common.progress(announcement(order.transaction().key().id()));
+        return report(order, session.submit(order.transaction(), deadline.remaining()), session, endsRequest);
+    }
 
-        Answer answer = session.submit(order.transaction(), deadline.remaining());
+    Ending report(SignedOrder order, Answer answer, ClientSession session, Predicate<Answer.Refused> endsRequest) {
         ObjectNode json = fields(answer.key().id(), answer.toString());
         var lines = new ArrayList<>(List.of(answer + ": " + explain(order.transaction(), answer)));
         if (answer instanceof Answer.Saved saved) {
@@ -72,10 +75,11 @@ record OrderSubmitter(
         return Ending.of(answer);
     }
 
-    /** Reports an unknown outcome. This try sent nothing, but an earlier one with the same id may have. */
+    /** Reports an unknown outcome, since an earlier try with the same id may have been sent. */
     Ending unanswered(TransactionId id) {
+        ObjectNode json = fields(id, "unknown");
         common.print(
-                fields(id, "unknown"),
+                ThisTry.hasSentNothing() ? json.put("sent", false) : json,
                 "unknown: the ledger did not answer in time. To go on, %s%n%s"
                         .formatted(retry, ClientSession.advice(ledger)));
         return Ending.UNKNOWN;
@@ -93,7 +97,7 @@ record OrderSubmitter(
     }
 
     /** The height and the position stay null unless the transaction has a place of its own. */
-    private static ObjectNode fields(TransactionId id, String outcome) {
+    static ObjectNode fields(TransactionId id, String outcome) {
         return JsonNodeFactory.instance
                 .objectNode()
                 .put("id", id.toString())

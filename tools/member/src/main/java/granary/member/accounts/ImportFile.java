@@ -10,12 +10,15 @@ import granary.protocol.codec.MalformedException;
 import granary.protocol.genesis.AccountNumbering;
 import granary.protocol.genesis.Member;
 import granary.protocol.register.Account;
+import granary.protocol.register.Asset;
 import granary.protocol.register.MemberBook;
 import granary.protocol.transaction.AccountStatus;
 import granary.protocol.transaction.AssetId;
+import granary.protocol.transaction.Consent;
 import granary.protocol.transaction.Keyring;
 import granary.protocol.transaction.Operation.OpenAccount;
 import granary.runtime.SetupException;
+import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
@@ -23,6 +26,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
@@ -37,6 +41,8 @@ public final class ImportFile {
     private final Path file;
     private final int member;
     private final Map<Long, Line> byAccount = new LinkedHashMap<>();
+    private final BigDecimal total;
+    private final Optional<String> unendedColumn;
 
     /**
      * Reads the file, and checks all that does not change: its form, and its assets with their scales.
@@ -52,7 +58,12 @@ public final class ImportFile {
         var assets = new HashMap<String, AssetId>();
         var bad = new BadRows(file);
         LongFunction<Keyring> bySerial = serial -> ownKeys.apply(numbering.numberOf(member, serial));
-        for (ListedAccount.OnLine line : ListedAccount.read(file, bySerial, bad).reversed()) {
+        ListedAccount.Listing listing = ListedAccount.read(file, bySerial, bad);
+        unendedColumn = listing.unendedColumn();
+        total = listing.lines().stream()
+                .map(line -> new BigDecimal(line.account().balance()))
+                .reduce(BigDecimal.ZERO, BigDecimal::add);
+        for (ListedAccount.OnLine line : listing.lines().reversed()) {
             ListedAccount listed = line.account();
             bad.check(line.line(), () -> {
                 AssetId asset = assets.computeIfAbsent(listed.asset(), _ -> listed.assetId(member, names));
@@ -70,6 +81,16 @@ public final class ImportFile {
 
     public int size() {
         return byAccount.size();
+    }
+
+    /** Returns the sum of the balances, whatever their assets. */
+    public BigDecimal total() {
+        return total;
+    }
+
+    /** Returns the column in which the file may have been cut without a change to its count or its total. */
+    public Optional<String> unendedColumn() {
+        return unendedColumn;
     }
 
     public Stream<ImportRow> rows() {
@@ -105,6 +126,7 @@ public final class ImportFile {
                 .existing(mayExist, reading.seal().state().records(), () -> timeout);
         // What an earlier try sent may have settled while the accounts were read.
         List<ImportRow> rows = unseen.stream().filter(imported.get().negate()).toList();
+        var consented = new HashMap<AssetId, Boolean>();
         var issuable = new HashMap<AssetId, Boolean>();
         for (ImportRow row : rows) {
             bad.check(lineOf(row.account()), () -> {
@@ -113,6 +135,8 @@ public final class ImportFile {
                             "account %d exists already, and was not imported as this row says, or was imported with another accounts.key. Put the row back as it was, name that key in it, or take it out"
                                     .formatted(row.account()));
                 }
+                consented.computeIfAbsent(
+                        row.opening().asset(), asset -> requireConsent(proofBundle.asset(asset), wallet, proofBundle));
                 if (row.balance() > 0) {
                     issuable.computeIfAbsent(row.opening().asset(), asset -> requireIssuer(asset, wallet, proofBundle));
                 }
@@ -122,14 +146,29 @@ public final class ImportFile {
         int limit = proofBundle.epoch().capacity().limitsOf(member).accounts();
         if (rows.size() > limit - book.accounts()) {
             throw new SetupException(
-                    "%s has %,d new accounts, but the member has %,d of the %,d that genesis allows it, so nothing was done"
-                            .formatted(file, rows.size(), book.accounts(), limit));
+                    "%s has %,d new accounts, but the member has room for only %,d more: its limit is %,d"
+                            .formatted(file, rows.size(), Math.max(0, limit - book.accounts()), limit));
         }
         return rows;
     }
 
     private Line lineFor(long account) {
         return Objects.requireNonNull(byAccount.get(account));
+    }
+
+    private boolean requireConsent(Asset asset, Wallet wallet, ProofBundle proofBundle) {
+        MalformedException.require(
+                asset.consents().to(member) != Consent.WITHDRAWN,
+                "the issuer of " + asset.id() + " has withdrawn its consent to this member");
+        if (asset.needsIssuerToOpen(member)) {
+            Account issuer = proofBundle.account(asset.issuer());
+            MalformedException.require(
+                    issuer.status() == AccountStatus.OPEN
+                            && wallet.signersFor(issuer).size() >= issuer.keys().threshold(),
+                    "%1$s is restricted. Ask its issuer to run: granary asset consent give %1$s --member %2$d"
+                            .formatted(asset.id(), member));
+        }
+        return true;
     }
 
     private static boolean requireIssuer(AssetId asset, Wallet wallet, ProofBundle proofBundle) {

@@ -1,10 +1,13 @@
 package granary.member.ceremony;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import granary.member.accounts.FoundingHoldings;
 import granary.member.accounts.ListedAccount;
 import granary.member.accounts.ListedAsset;
 import granary.member.node.HostAndPort;
 import granary.protocol.codec.LayoutReader;
+import granary.protocol.codec.LayoutWriter;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.crypto.Ed25519;
 import granary.protocol.crypto.PublicKey;
@@ -13,22 +16,28 @@ import granary.protocol.genesis.Member;
 import granary.protocol.genesis.ProtocolVersions;
 import granary.protocol.genesis.RecordLimits;
 import granary.protocol.transaction.Goods;
+import granary.protocol.transaction.IssuerPowers;
 import granary.protocol.transaction.Keyring;
 import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads and writes a member's description as JSON. Each of its member and node keys signs the file, so that nobody can
  * claim another's key or alter the text.
  */
 public final class MemberDescriptionFile {
-    /** The proofs are the signatures of the member's key and then of its nodes' keys, in order. */
+    /** The proofs are the signatures of the member's key and then of its nodes' keys, in order. Version 2 has only the first of the member's three keys. */
     record Document(
             int protocolVersion,
             String network,
             String member,
             String memberKey,
+            @JsonSetter(nulls = Nulls.SET) @Nullable String governanceKey,
+            @JsonSetter(nulls = Nulls.SET) @Nullable String observerKey,
             List<NodeEntry> nodes,
             List<String> proofs,
             RecordLimits limits,
@@ -37,7 +46,7 @@ public final class MemberDescriptionFile {
 
     record NodeEntry(String layer, String address, String key) {}
 
-    /** The goods are in their fixed layout, in hexadecimal. */
+    /** The goods are in their fixed layout, after any powers of the issuer, in hexadecimal. */
     record AssetEntry(String code, String goods, long issuer, String heldByOthers) {}
 
     record AccountEntry(long serial, String asset, String balance, List<String> keys, int threshold) {}
@@ -46,7 +55,8 @@ public final class MemberDescriptionFile {
 
     /** Reads a description, and verifies its signatures. */
     public static MemberDescription read(Path file) {
-        return PublicFiles.readJson(file, "description", Document.class, MemberDescriptionFile::proven);
+        return PublicFiles.readJsonWithOptionalFields(
+                file, "description", Document.class, MemberDescriptionFile::proven);
     }
 
     static void write(MemberDescription description, List<Signer> keys, Path file) {
@@ -58,6 +68,8 @@ public final class MemberDescriptionFile {
                         description.network(),
                         description.member().name(),
                         description.member().clientKey().toString(),
+                        description.member().governanceKey().toString(),
+                        description.observerKey().orElseThrow().toString(),
                         description.nodes().stream()
                                 .map(MemberDescriptionFile::entry)
                                 .toList(),
@@ -73,10 +85,16 @@ public final class MemberDescriptionFile {
 
     private static MemberDescription proven(Document document) {
         MalformedException.require(
-                document.protocolVersion() == ProtocolVersions.newest(), "it is for another version of the protocol");
+                document.protocolVersion() >= ProtocolVersions.FIRST
+                        && ProtocolVersions.runs(document.protocolVersion()),
+                "it is for another version of the protocol");
         var description = new MemberDescription(
                 document.network(),
-                new Member(document.member(), PublicFiles.key(document.memberKey())),
+                new Member(
+                        document.member(),
+                        PublicFiles.key(document.memberKey()),
+                        PublicFiles.key(Objects.requireNonNullElse(document.governanceKey(), document.memberKey()))),
+                Optional.ofNullable(document.observerKey()).map(PublicFiles::key),
                 document.nodes().stream().map(MemberDescriptionFile::node).toList(),
                 new FoundingHoldings(
                         document.assets().stream()
@@ -107,7 +125,14 @@ public final class MemberDescriptionFile {
 
     private static AssetEntry entry(ListedAsset asset) {
         return new AssetEntry(
-                asset.code(), HexFormat.of().formatHex(asset.goods().encode()), asset.issuer(), asset.heldByOthers());
+                asset.code(),
+                HexFormat.of()
+                        .formatHex(new LayoutWriter()
+                                .put(asset.powers())
+                                .put(asset.goods())
+                                .toArray()),
+                asset.issuer(),
+                asset.heldByOthers());
     }
 
     private static AccountEntry entry(ListedAccount account) {
@@ -123,8 +148,10 @@ public final class MemberDescriptionFile {
 
     private static ListedAsset asset(AssetEntry entry) {
         byte[] goods = PublicFiles.bytes(entry.goods(), entry.goods().length() / 2, "an asset's goods");
-        return new ListedAsset(
-                entry.code(), LayoutReader.decode(goods, Goods::read), entry.issuer(), entry.heldByOthers());
+        return LayoutReader.decode(goods, in -> {
+            IssuerPowers powers = IssuerPowers.read(in);
+            return new ListedAsset(entry.code(), Goods.read(in), entry.issuer(), entry.heldByOthers(), powers);
+        });
     }
 
     private static ListedAccount account(AccountEntry entry) {

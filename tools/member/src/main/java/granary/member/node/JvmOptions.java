@@ -123,11 +123,13 @@ public final class JvmOptions {
 
     public List<String> onSharedMachine(Layer layer, Directory directory) {
         var flags = new ArrayList<>(sharedMemoryFlags(layer, directory));
-        flags.add("-XX:CICompilerCount=2");
         if (layer == Layer.EXECUTION) {
+            // A crowded machine is shared out by thread, and an executor catches up only once its code is compiled.
+            flags.add("-XX:CICompilerCount=" + Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 2, 6));
             flags.addAll(FULL_COMPILER_FLAGS);
             flags.addAll(MODEST_INLINING_FLAGS);
         } else {
+            flags.add("-XX:CICompilerCount=2");
             flags.addAll(EARLY_COMPILER_FLAGS);
             flags.addAll(FRUGAL_COMPILER_FLAGS);
             flags.add("-XX:CompilerDirectivesFile=" + compilerDirectives);

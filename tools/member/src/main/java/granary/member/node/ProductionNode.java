@@ -23,6 +23,7 @@ import granary.runtime.link.ConnectionHook;
 import granary.storage.StorageNode;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.util.Locale;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -55,6 +56,8 @@ public final class ProductionNode {
             Function<NodeConfig, ConnectionHook> hook,
             BiFunction<NodeIdentity, NodeConfig, BiFunction<Host, Disk, NodeMachine>> machine)
             throws InterruptedException {
+        // Digits and capitals must be the same on every machine, in names of files above all.
+        Locale.setDefault(Locale.ROOT);
         try {
             NodeConfig config = NodeConfig.read(configFile);
             DirectorySource directory = config.files().directory();
@@ -67,7 +70,9 @@ public final class ProductionNode {
             Address own = naming.addressOf(identity.signer().publicKey())
                     .orElseThrow(() -> new SetupException("the directory has no address for " + identity.self()
                             + ". Sign one with: granary node move"));
-            HostAndPort listen = config.listen().orElse(new HostAndPort(own.host(), own.port()));
+            InetSocketAddress listen = config.listen()
+                    .map(HostAndPort::resolve)
+                    .orElseGet(new HostAndPort(own.host(), own.port())::forCallers);
             InetSocketAddress metrics = config.metrics()
                     .map(HostAndPort::resolve)
                     .orElseGet(() -> NodeProcess.usualOperatorAddress(own.port()));
@@ -75,7 +80,7 @@ public final class ProductionNode {
                     identity,
                     directory,
                     config.files().dataDir(),
-                    listen.resolve(),
+                    listen,
                     metrics,
                     hook.apply(config),
                     machine.apply(identity, config));
