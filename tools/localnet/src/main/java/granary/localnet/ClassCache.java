@@ -55,7 +55,10 @@ final class ClassCache {
             common.addAll(List.of("-XX:+UnlockDiagnosticVMOptions", "-XX:-AOTAdapterCaching"));
             common.add("-XX:AOTConfiguration=" + folder.resolve("record"));
             var record = new ArrayList<>(trainingFlags);
-            record.addAll(List.of("-XX:AOTMode=record", training.getName(), folder.resolve("network").toString()));
+            record.addAll(List.of(
+                    "-XX:AOTMode=record",
+                    training.getName(),
+                    folder.resolve("network").toString()));
             if (!succeeds(common, record)
                     || !succeeds(common, List.of("-XX:AOTMode=create", "-XX:AOTCache=" + draft))
                     || Files.notExists(draft)) {

@@ -19,7 +19,8 @@ public final class VectorSupport {
     /** AVX2 has this many lanes. With two, batch verification is no faster than the library. */
     private static final int MIN_LANES = 4;
 
-    private static final boolean IS_PRESENT = ModuleLayer.boot().findModule(MODULE).isPresent() || loadIfAsked();
+    private static final boolean IS_PRESENT =
+            ModuleLayer.boot().findModule(MODULE).isPresent() || loadIfAsked();
 
     private VectorSupport() {}
 
