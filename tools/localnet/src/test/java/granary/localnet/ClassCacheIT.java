@@ -19,13 +19,14 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** A cache that is not made, or that a node's JVM refuses, only costs slower starts, so no other test would notice it. */
 class ClassCacheIT {
-    /** It has no class of the tests' around it, so that it runs from a source file. */
-    private static final String PROGRAM = """
-            void main() throws Exception {
-                %s.areWide();
-                Class.forName("jdk.incubator.vector.LongVector");
-            }
-            """.formatted(VectorSupport.class.getName());
+    static final class UsesVectors {
+        private UsesVectors() {}
+
+        static void main() throws ClassNotFoundException {
+            var _ = VectorSupport.areWide();
+            Class.forName("jdk.incubator.vector.LongVector");
+        }
+    }
 
     @Test
     void everyKindOfNodeTakesTheCacheAndStillHasTheVectorApi(@TempDir Path folder) throws IOException {
@@ -41,15 +42,18 @@ class ClassCacheIT {
         List<String> cacheFlags = NodeCache.of(classPath).flags();
         assertThat(cacheFlags).as("the options that name the cache").isNotEmpty();
         Directory directory = smallDirectory(folder.resolve("network"));
-        Path program = Files.writeString(folder.resolve("Program.java"), PROGRAM);
+        var withTests = new ArrayList<>(jars);
+        withTests.addAll(
+                ClassPath.whole().entries().stream().filter(Files::isDirectory).toList());
         for (Layer layer : List.of(Layer.STORAGE, Layer.EXECUTION)) {
             for (List<String> flags :
                     List.of(options.onSharedMachine(layer, directory), options.onOwnMachine(layer, directory))) {
                 var words = new ArrayList<>(cacheFlags);
                 words.addAll(flags);
                 // In this mode a JVM that cannot use the cache does not start.
-                words.addAll(List.of("-XX:AOTMode=on", program.toString()));
-                Process java = JavaCommand.java(List.of(), classPath, words).start();
+                words.addAll(List.of("-XX:AOTMode=on", UsesVectors.class.getName()));
+                Process java = JavaCommand.java(List.of(), new ClassPath(withTests), words)
+                        .start();
                 String output = String.join("\n", java.inputReader().readAllLines());
                 assertThat(java.onExit().join().exitValue()).as(output).isZero();
             }

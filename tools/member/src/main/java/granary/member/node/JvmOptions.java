@@ -134,6 +134,8 @@ public final class JvmOptions {
             flags.addAll(FRUGAL_COMPILER_FLAGS);
             flags.add("-XX:CompilerDirectivesFile=" + compilerDirectives);
         }
+        // By default the cache of classes is mapped at a random address, so every page is rewritten and none is shared.
+        flags.add("-XX:ArchiveRelocationMode=0");
         return completed(flags);
     }
 

@@ -14,14 +14,6 @@ public record NodeCache(Path file) {
 
     /** There are none if the file is missing, or is the empty one that a failed training run leaves. */
     public List<String> flags() {
-        if (file.toFile().length() == 0) {
-            return List.of();
-        }
-        // By default the cache is mapped at a random address, so every page is rewritten and none is shared.
-        return List.of(
-                "-XX:AOTCache=" + file,
-                "-Xlog:aot=off",
-                "-XX:+UnlockDiagnosticVMOptions",
-                "-XX:ArchiveRelocationMode=0");
+        return file.toFile().length() == 0 ? List.of() : List.of("-XX:AOTCache=" + file, "-Xlog:aot=off");
     }
 }
