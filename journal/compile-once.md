@@ -25,13 +25,13 @@ The figure is compiling and starting in the first 60 s, as a share of that of th
 | No cache, as `node run` had | 116% | 114% |
 | Linked classes alone | 88% | 83% |
 | And decisions, trained with the usual thresholds | 79%, 77% | 81%, 67% |
-| **Trained with a node's low thresholds** | 69%, 75% | 74%, 78% |
-| Usual thresholds, and no delay for methods that training did not compile (kept) | 69%, 73% | 73%, 67% |
+| Trained with a node's low thresholds (**kept**) | 69%, 75% | 74%, 78% |
+| Usual thresholds, and no delay for methods that training did not compile (**the lack of delay is kept**) | 69%, 73% | 73%, 67% |
 | That, with less inlining | 62% | 61% |
 | Usual thresholds in the node too | 62%, 65% | 61%, 66% |
 | The quick compiler alone, with no kernels | 75% | 56% |
 
-The two lowest rows paid it back: the node's own thread then ran up to 15% longer, the more so the older the node. Without kernels a holder's workers and repair took a third more.
+Less inlining and the usual thresholds in the node paid it back: the node's own thread then ran up to 15% longer, the more so the older the node. Without kernels a holder's workers and repair took a third more.
 Training with thresholds of 30, 200 and 800 calls made no difference beyond the noise. An executor took 33 to 36 s in its first 80, with any cache or none.
 
 We had guessed that the quick compiler's time would halve. It fell by a third: an orderer still compiles 8,000 methods, at a quarter of a millisecond each. Only cached machine code would remove that, and JDK 25 has none.
