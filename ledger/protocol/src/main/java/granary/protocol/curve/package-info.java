@@ -8,8 +8,9 @@
  * group; {@link granary.protocol.curve.WeightedSum} adds up multiples of points, in its thread's {@link granary.protocol.curve.Workspace}; {@link
  * granary.protocol.curve.BatchEquation} is the check.
  *
- * <p>The package needs {@code --add-modules jdk.incubator.vector}, and is hundreds of times slower until the optimising
- * compiler has compiled {@code Field}. It checks equations only: which encodings are allowed is the caller's rule.
+ * <p>The package needs the Vector API (see {@link granary.protocol.curve.VectorSupport}), and is hundreds of times slower
+ * until the optimising compiler has compiled {@code Field}. It checks equations only: which encodings are allowed is
+ * the caller's rule.
  */
 @NullMarked
 package granary.protocol.curve;
