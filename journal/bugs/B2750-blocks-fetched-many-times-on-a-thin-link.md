@@ -13,3 +13,7 @@ With 45,000 a second on 300 Mbit/s, it catches up.
 
 This has not been confirmed. The answers to its requests for blocks queue behind pieces, so it asks more peers, and each of them sends the whole stretch.
 Every layer follows the chain with the same code, so a change there needs its own runs of the attacks.
+
+## Test
+
+`LaggingExecutorTest` shows it at 4/16/4, with 1,500 transfers a second on 12 Mbit/s. After a pause of 5 s the executor is 115 blocks behind 19 s later. Without the pause it keeps up.

@@ -10,21 +10,35 @@ import granary.testbed.bench.fault.PlannedFault;
 import granary.testbed.bench.fault.TargetRole;
 import granary.testbed.sim.NetworkSize;
 import granary.testbed.sim.cost.Hardware;
+import granary.testkit.KnownBug;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** The load takes most of one executor's link, so it has no room to receive a batch twice (B2712). */
+/** The load takes most of one executor's link, so it has no room to receive a batch twice (B2712), or a block many times (B2750). */
 class LaggingExecutorTest {
     /** On the first link the executor needs the pause. On the second its own requests take seconds to be answered. */
     @ParameterizedTest
     @CsvSource({"40000, 240, 0, 3, 20", "4500, 32, 40, 8, 30"})
     void aPausedExecutorCatchesUpOnABusyLinkAndNobodyIsLate(
             int rate, int megabits, int roundTripMillis, int pausedSeconds, int seconds) {
+        assertCatchesUp(NetworkSize.SMALL, rate, megabits, roundTripMillis, pausedSeconds, seconds);
+    }
+
+    /** More holders make each certificate larger, so that copies of blocks can fill the link. */
+    @Test
+    @KnownBug(value = "B2750", failsWith = "the lag in blocks")
+    void aPausedExecutorCatchesUpOnALinkThatCopiesOfBlocksWouldFill() {
+        assertCatchesUp(new NetworkSize(4, 16, 4), 1500, 12, 40, 5, 24);
+    }
+
+    private static void assertCatchesUp(
+            NetworkSize size, int rate, int megabits, int roundTripMillis, int pausedSeconds, int seconds) {
         var first = new FaultTarget.Range(TargetRole.EXECUTION, 0, 0);
         var run = new LoadRun(LoadPlan.of(Hardware.links(roundTripMillis, 10_000), rate, seconds)
-                .withSize(NetworkSize.SMALL)
+                .withSize(size)
                 .withWeight(16)
                 .withFaults(List.of(
                         new PlannedFault(0, new LinkFault.RateLimit(megabits), first, 60_000),
@@ -34,7 +48,7 @@ class LaggingExecutorTest {
 
         LoadReport report = run.run();
 
-        assertThat(lagBlocks).hasValueLessThan(3);
+        assertThat(lagBlocks).as("the lag in blocks").hasValueLessThan(3);
         assertThat(report.late().perMillion()).isZero();
     }
 
