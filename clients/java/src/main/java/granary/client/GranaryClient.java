@@ -445,6 +445,11 @@ public final class GranaryClient implements AutoCloseable {
                 .or(() -> Optional.ofNullable(clockDoubt.get()));
     }
 
+    /** Whether more nodes than may lie do not know this client's key, as after a charter has replaced it. */
+    public boolean isKeyRefused() {
+        return hosted.isKeyRefused();
+    }
+
     /** Whether that node turned this client away when it was last reached, as it does if the member has too many connections. */
     public boolean isRefusedBy(NodeId node) {
         return hosted.isRefusedBy(node);

@@ -89,6 +89,10 @@ public final class HostedClient<M extends Machine> implements AutoCloseable {
         return links.isRefusedBy(node);
     }
 
+    public boolean isKeyRefused() {
+        return links.isKeyRefused();
+    }
+
     /** Completes on the machine's thread after its last event: exceptionally if it, or one of its tasks, threw. */
     public CompletableFuture<Void> ended() {
         return ended;

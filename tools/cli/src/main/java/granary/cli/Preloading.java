@@ -22,6 +22,8 @@ final class Preloading {
 
     static void startFor(String command) {
         if (CLIENTS.contains(command)) {
+            // SLF4J replays what is logged while another thread starts it, and would warn the user that it has.
+            System.setProperty("slf4j.internal.verbosity", "ERROR");
             start(Transport::preloadKeyGenerator);
             start(GenesisFile::preload);
             start(() -> JsonMapper.shared().readValue("{\"text\": \"\", \"number\": 0}", Sample.class));

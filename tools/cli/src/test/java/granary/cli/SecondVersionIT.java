@@ -66,6 +66,20 @@ class SecondVersionIT {
                 gateway.operate(back).ok();
                 gateway.signed("/v1/drafts", draft).ok();
             }
+            assertAReturnIsRenewedAcrossACharter(granary, paid.getLast());
         }
+    }
+
+    /** B2770. */
+    private static void assertAReturnIsRenewedAcrossACharter(Terminal granary, JsonNode sequence) {
+        granary.run("return --from 21 --amount 1 --asset UNIT@0 --until +1h --draft ~/back.json --sequence " + sequence)
+                .done();
+        granary.run("amend --capacity 80000").done();
+        granary.run("trade cancel ~/back.json").done();
+
+        granary.run("trade renew ~/back.json").done();
+
+        granary.offline("trade sign ~/back.json --yes").done();
+        granary.run("trade submit ~/back.json").done();
     }
 }

@@ -114,7 +114,7 @@ public final class Draft {
         return new Draft(body, proofBundle, Map.of());
     }
 
-    /** Drafts a body again under another id. It names the same keys, as far as the accounts still have them. */
+    /** Drafts a body again under another id. It names the same keys, as far as the accounts still have them, and proves each returned payment afresh. */
     public static Draft renewing(TransactionBody old, TransactionId id, ProofBundle proofBundle, Wallet wallet) {
         List<Party> parties = new RequiredSigners(
                         old.operations(), ReferencedRecords.of(old.operations(), proofBundle), old.signers())
@@ -124,7 +124,11 @@ public final class Draft {
                         parties.stream().anyMatch(party -> party.keys().keys().contains(key)))
                 .toList();
         boolean sameKeys = parties.stream().allMatch(party -> party.keys().isSatisfiedBy(old.signers()));
-        return of(id, old.operations(), old.reference(), old.memo(), proofBundle, wallet, sameKeys ? kept : List.of());
+        List<Operation> operations = old.operations().stream()
+                .map(operation ->
+                        operation instanceof Operation.Return back ? Returns.provenAgain(back, proofBundle) : operation)
+                .toList();
+        return of(id, operations, old.reference(), old.memo(), proofBundle, wallet, sameKeys ? kept : List.of());
     }
 
     /** Makes a new id, under which a transaction can run from that time on and for as long as genesis allows. */

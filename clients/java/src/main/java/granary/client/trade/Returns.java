@@ -27,6 +27,18 @@ public final class Returns {
         return proof;
     }
 
+    /** Returns the same operation with a proof of the present epoch, unless the account's entry is no longer that payment. */
+    static Operation.Return provenAgain(Operation.Return old, ProofBundle proofBundle) {
+        EntryProof payment = payment(proofBundle, old.from(), old.sequence());
+        Operation.Return fresh = of(payment, old.amount(), proofBundle.epoch());
+        if (fresh.to() != old.to() || !fresh.payment().equals(old.payment())) {
+            throw TradeException.Reason.UNKNOWN_PAYMENT.because(
+                    "entry %d of account %d is not the payment that the draft names"
+                            .formatted(old.sequence(), old.from()));
+        }
+        return fresh;
+    }
+
     /** Returns so many minor units of it. The operation can run only in the epoch of the proof. */
     public static Operation.Return of(EntryProof payment, long amount, Epoch known) {
         Entry entry = payment.entry();

@@ -242,6 +242,11 @@ public final class Links implements Network {
     }
 
     /** Any thread may call this method. */
+    public boolean isKeyRefused() {
+        return refusals.isCertain(Refusals.Reason.UNKNOWN_KEY, epoch());
+    }
+
+    /** Any thread may call this method. */
     public boolean isRefusedBy(NodeId node) {
         return refusals.has(epoch().keyOf(node));
     }

@@ -46,9 +46,14 @@ final class Refusals {
     /** Returns a sentence for whoever got no answer, if more of a layer's nodes refuse than may be faulty. */
     Optional<String> explanation(Epoch epoch) {
         return Stream.of(Reason.values())
-                .filter(reason -> refuses(epoch.storage(), reason) || refuses(epoch.execution(), reason))
+                .filter(reason -> isCertain(reason, epoch))
                 .findFirst()
                 .map(reason -> reason.sentence);
+    }
+
+    /** Whether an honest node is among those that refuse for this reason. */
+    boolean isCertain(Reason reason, Epoch epoch) {
+        return refuses(epoch.storage(), reason) || refuses(epoch.execution(), reason);
     }
 
     private boolean refuses(Committee layer, Reason reason) {

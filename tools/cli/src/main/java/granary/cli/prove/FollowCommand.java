@@ -12,9 +12,6 @@ import granary.cli.terminal.ExitCode;
 import granary.cli.terminal.TimeoutOption;
 import granary.client.trade.TradeException;
 import granary.custody.KeyLockedException;
-import granary.protocol.crypto.PublicKey;
-import granary.protocol.genesis.Epoch;
-import granary.runtime.DirectoryFile;
 import granary.runtime.SetupException;
 import granary.runtime.monitor.StandardError;
 import java.time.Duration;
@@ -67,7 +64,6 @@ public final class FollowCommand extends BaseCommand implements Callable<Integer
         try (LedgerAccess ledger = LedgerAccess.open(common.dir())) {
             int member = memberOption.orSelf(ledger);
             try (var session = new ClientSession(ledger, member)) {
-                PublicKey key = ledger.clientKey(member).publicKey();
                 var follower = new FeedFollower(ledger.genesis(), session.client(), member, url, timeout.duration());
                 while (true) {
                     try {
@@ -76,9 +72,9 @@ public final class FollowCommand extends BaseCommand implements Callable<Integer
                         return ExitCode.DONE;
                     } catch (OutageException e) {
                         session.requireCurrentRelease();
-                        if (isRetired(key, ledger)) {
+                        if (session.client().isKeyRefused()) {
                             throw new SetupException(
-                                    "a charter has retired the key that this follower was started with. Start it again with the member's present key",
+                                    "the nodes refuse the key that this follower was started with. If a charter has replaced it, start it again with the present key",
                                     e);
                         }
                         if (catchUp) {
@@ -93,16 +89,6 @@ public final class FollowCommand extends BaseCommand implements Callable<Integer
             common.progress("granary: " + e.getMessage());
             return ExitCode.KEY_LOCKED;
         }
-    }
-
-    /** Nodes tell a retired key nothing, so only what other commands have stored in the folder can show it. */
-    private static boolean isRetired(PublicKey key, LedgerAccess ledger) {
-        Epoch epoch = ledger.directorySource()
-                .keptIn(DirectoryFile.beside(ledger.genesisFile()))
-                .directory()
-                .epoch();
-        return !epoch.clients().containsKey(key)
-                && epoch.history().stream().anyMatch(past -> past.clients().containsKey(key));
     }
 
     private boolean say(String latest) {
