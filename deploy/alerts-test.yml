@@ -267,7 +267,7 @@ tests:
           - exp_labels: {severity: ticket, job: granary, instance: b}
             exp_annotations:
               summary: "b is ready, but has come no nearer to being verified for 15 minutes."
-              runbook: docs/operations.md#node-not-ready
+              runbook: docs/operations.md#node-not-verified
 
   - name: a file of history and a pack are damaged (B2354)
     interval: 1m

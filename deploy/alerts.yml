@@ -150,7 +150,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} is ready, but has come no nearer to being verified for 15 minutes."
-          runbook: docs/operations.md#node-not-ready
+          runbook: docs/operations.md#node-not-verified
 
       - alert: GranaryNodeBehind
         expr: granary_lag_blocks > 100
