@@ -1492,6 +1492,12 @@ Tests that damaged a stopped node, and demanded that it not be `ready` before th
 `ChainFilesTest.anOrdererWhoseFileWentWhileItWasStoppedIsNotVerifiedUntilItHasItAgain`, `CheckpointFilesTest.silentPeersDoNotShowThatADamagedOneCannotBeRepaired` and
 `ClosedHistoryTest.damageToAClosedRowThatIsNeverFiledDoesNotKeepAnExecutorRefilling`. Every fixture's `awaitReady` waits for `verified`, which is what it waited for before. No limit has changed.
 
+## Catching an executor that hides results
+
+`EveryLieTest` took `stale-read` for caught only if a client blamed a read, or widened a watch. A late parcel of one transaction does neither: a quorum is asked about its sample, which completes it, and the client leaves the liar.
+After a shift of the random numbers every late parcel had one transaction, as a trace showed. Both liars were passed over, and the test failed. Of 14 seeds, only the test's own took over 2.6 s to be counted.
+A late parcel that another executor than its first completes now counts too, as `client.answered_by_another`. The client behaves as before, and the test's limits and seed are the same.
+
 ## A gap after a power cut
 
 Storage's `RecoveryTest.theWholeLayerComesBackFromAPowerCut` failed when a new genesis shifted its random numbers. It demanded that no holder lack any piece 2 s after the power came back.

@@ -176,6 +176,9 @@ public final class ReceiptWatcher {
                 Math.min(progress.firstSavedMillis, host.clock().steadyMillis());
         newestSavedParcel = Math.max(newestSavedParcel, parcel.number);
         if (parcel.late && parcel.openCount() == 1) {
+            if (progress.watchers.indexOf(executor) != 0) {
+                host.monitor().count("client.answered_by_another", 1);
+            }
             // A parcel that was stuck in the own lane was late through no fault of its first watcher.
             boolean wasStuck = !parcel.byShortcut && parcel.handedMillis != LedgerClock.NEVER;
             if (!isKeptForReads(executor)) {

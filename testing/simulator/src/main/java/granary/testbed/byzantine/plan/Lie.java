@@ -30,7 +30,7 @@ public enum Lie {
             "blamed.overdrawn",
             "blamed.not-finalized"),
     FALSE_ROOT("execution", "false-root", "blamed.false-root"),
-    STALE_READ("execution", "stale-read", "blamed.stale-read", "client.watches_widened"),
+    STALE_READ("execution", "stale-read", "blamed.stale-read", "client.watches_widened", "client.answered_by_another"),
     BAD_SNAPSHOT("execution", "bad-snapshot", "blamed.bad-snapshot", "snapshot.stalled_requests"),
     FALSE_ENTRIES("execution", "false-entries", "blamed.false-entries", "blamed.withheld-entries", "blamed.bad-proof"),
     FALSE_ECHO("execution", "false-echo", "blamed.too-few-signatures");
