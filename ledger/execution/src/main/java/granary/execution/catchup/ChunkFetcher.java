@@ -57,6 +57,7 @@ final class ChunkFetcher {
             Priority.CATCHING_UP,
             HEDGE_MILLIS,
             TIMEOUT_MILLIS,
+            TIMEOUT_MILLIS,
             RETRY_MILLIS,
             TIMEOUT_MILLIS,
             REQUESTS_PER_PEER,

@@ -62,6 +62,9 @@ public final class PieceFetcher {
     /** An executor's longest wait for a piece of a block that it has missed, while most storage nodes' answers are that late. */
     private static final long MISSED_TIMEOUT_MILLIS = 10_000;
 
+    /** A fetcher that a transfer waits for asks again once no storage node has answered anything for this long. A full link would have brought some answer. */
+    private static final long SILENCE_MILLIS = 1500;
+
     /** One request for many pieces asks each storage node for about so many bytes. */
     private static final int BULK_ANSWER_BYTES = 64 << 10;
 
@@ -79,37 +82,39 @@ public final class PieceFetcher {
 
     /** Creates a fetcher for batches that a transfer or a person is waiting for. */
     public PieceFetcher(Verifier verifier, Host host) {
-        this(verifier, host, Priority.LIVE, MAX_TIMEOUT_MILLIS);
+        this(verifier, host, policy(Priority.LIVE, MAX_TIMEOUT_MILLIS).silentAtMost(SILENCE_MILLIS));
     }
 
-    private PieceFetcher(Verifier verifier, Host host, Priority priority, long maxTimeoutMillis) {
+    private PieceFetcher(Verifier verifier, Host host, RequestPolicy policy) {
         this.verifier = verifier;
         this.host = host;
         code = verifier.batches().code();
         storage = verifier.epoch().storage();
         epoch = verifier.epoch().number();
-        requester = new Requester(
-                host,
-                RequestPolicy.of(priority, MIN_TIMEOUT_MILLIS, maxTimeoutMillis, MAX_TIMEOUT_MILLIS),
-                storage.size());
+        requester = new Requester(host, policy, storage.size());
+    }
+
+    private static RequestPolicy policy(Priority priority, long maxTimeoutMillis) {
+        return RequestPolicy.of(priority, MIN_TIMEOUT_MILLIS, maxTimeoutMillis, MAX_TIMEOUT_MILLIS);
     }
 
     /** Returns a fetcher for repair or a replay, which keeps within the budget of the node's link. */
     public static PieceFetcher forRepair(Verifier verifier, Host host) {
-        return new PieceFetcher(verifier, host, Priority.CATCHING_UP, MAX_TIMEOUT_MILLIS);
+        return new PieceFetcher(verifier, host, policy(Priority.CATCHING_UP, MAX_TIMEOUT_MILLIS));
     }
 
     /** Returns such a fetcher whose timeout follows the median much further. Its owner must report to {@link #connected}. */
     public static PieceFetcher patient(Verifier verifier, Host host) {
-        return new PieceFetcher(verifier, host, Priority.CATCHING_UP, PATIENT_TIMEOUT_MILLIS);
+        return new PieceFetcher(verifier, host, policy(Priority.CATCHING_UP, PATIENT_TIMEOUT_MILLIS));
     }
 
     /**
      * Returns a fetcher for an executor's backlog, which uses the whole link. Its own requests may fill that for seconds, and to
-     * repeat them would keep it full for ever. Its owner must report to {@link #connected}.
+     * repeat them would keep it full for ever. It is patient only while answers keep coming. Its owner must report to {@link #connected}.
      */
     public static PieceFetcher forBacklog(Verifier verifier, Host host) {
-        return new PieceFetcher(verifier, host, Priority.LIVE, MISSED_TIMEOUT_MILLIS);
+        return new PieceFetcher(
+                verifier, host, policy(Priority.LIVE, MISSED_TIMEOUT_MILLIS).silentAtMost(SILENCE_MILLIS));
     }
 
     /** Open fetches go on. A seat that has changed hands is suspect only until it serves. */

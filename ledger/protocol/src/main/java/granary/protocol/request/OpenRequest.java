@@ -90,6 +90,7 @@ public final class OpenRequest {
         PeerRecord source = requester.recordOf(peer);
         source.onAnswer(Objects.requireNonNull(awaited.remove(source)), nowMillis());
         heard.add(source);
+        requester.onAnswer();
         return true;
     }
 
@@ -255,7 +256,7 @@ public final class OpenRequest {
 
     /** The timeout is computed again when it fires, because answers to other requests may have changed it. */
     private void awaitAnswers(long sinceMillis, long atLeastMillis) {
-        long timeoutMillis = requester.timeoutMillis(atLeastMillis);
+        long timeoutMillis = requester.timeoutMillis(sinceMillis, atLeastMillis);
         if (awaited.isEmpty() && !tried.isEmpty()) {
             // No copy can be on its way, so there is nothing to be patient for.
             timeoutMillis = Math.min(timeoutMillis, policy.retryMillis());

@@ -29,6 +29,7 @@ public final class Requester {
     private final SequencedSet<OpenRequest> begun = new LinkedHashSet<>();
     private int groupSize;
     private long usedMillis;
+    private long answeredMillis = Long.MIN_VALUE;
 
     /** @param groupSize how many peers the median is taken of. One that has not been asked counts as quick */
     public Requester(Host host, RequestPolicy policy, int groupSize) {
@@ -74,11 +75,16 @@ public final class Requester {
         return peers.computeIfAbsent(peer, PeerRecord::new);
     }
 
-    long timeoutMillis(long atLeastMillis) {
+    void onAnswer() {
+        answeredMillis = host.clock().steadyMillis();
+    }
+
+    /** Returns how long a request that began to wait at that time should do so in all. */
+    long timeoutMillis(long sinceMillis, long atLeastMillis) {
         long nowMillis = host.clock().steadyMillis();
-        return Math.max(
-                atLeastMillis,
-                Math.min(3 * median(peer -> peer.slownessMillis(nowMillis)), policy.mostTimeoutMillis()));
+        long untilSilenceMillis = Math.max(sinceMillis, answeredMillis) - sinceMillis + policy.mostSilentMillis();
+        long mostMillis = Math.min(policy.mostTimeoutMillis(), untilSilenceMillis);
+        return Math.max(atLeastMillis, Math.min(3 * median(peer -> peer.slownessMillis(nowMillis)), mostMillis));
     }
 
     void enqueue(OpenRequest request) {

@@ -240,7 +240,14 @@ class RequesterTest {
         return new Requester(
                 host.host(),
                 new RequestPolicy(
-                        priority, TIMEOUT_MILLIS, LOST_MILLIS, RETRY_MILLIS, LOST_MILLIS, openPerPeer, SHUN_MILLIS),
+                        priority,
+                        TIMEOUT_MILLIS,
+                        LOST_MILLIS,
+                        LOST_MILLIS,
+                        RETRY_MILLIS,
+                        LOST_MILLIS,
+                        openPerPeer,
+                        SHUN_MILLIS),
                 PEERS.size());
     }
 
