@@ -23,6 +23,7 @@ final class BlockSources {
     private static final int MAX_SOURCES = 8;
 
     private final Host host;
+    private final BlockRequestPacer pacer;
     private final LongSupplier wantedHeight;
 
     /** The nodes that we are asking, the one that last served us first. */
@@ -37,9 +38,10 @@ final class BlockSources {
     private Committee servers;
     private int nextCandidate;
 
-    BlockSources(Host host, Committee servers, LongSupplier wantedHeight) {
+    BlockSources(Host host, Committee servers, BlockRequestPacer pacer, LongSupplier wantedHeight) {
         this.host = host;
         this.servers = servers;
+        this.pacer = pacer;
         this.wantedHeight = wantedHeight;
         nextCandidate = host.random().nextInt(servers.size());
     }
@@ -51,6 +53,7 @@ final class BlockSources {
     /** Keeps the sources whose seats the new committee still has. */
     void changeTo(Committee next) {
         servers = next;
+        pacer.changeTo(next);
         sources.removeIf(source -> !next.has(source.index()));
         rejected.clear();
     }
@@ -142,8 +145,11 @@ final class BlockSources {
     }
 
     private void request(NodeId node) {
-        asked.add(node);
-        host.network().send(node, new ChainMessage.BlocksRequest(wantedHeight.getAsLong()));
+        long height = wantedHeight.getAsLong();
+        if (pacer.admit(node, height)) {
+            asked.add(node);
+            host.network().send(node, new ChainMessage.BlocksRequest(height));
+        }
     }
 
     /**

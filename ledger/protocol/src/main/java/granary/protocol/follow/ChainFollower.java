@@ -72,6 +72,7 @@ public final class ChainFollower {
     private final Pace pace;
     private final Consumer<Verified<ChainSegment>> next;
     private final ChainTipQuery tipQuery;
+    private final BlockRequestPacer pacer;
     private final BlockSources sources;
     private final SegmentChecker checker;
     private final SilenceTimer silence;
@@ -103,7 +104,8 @@ public final class ChainFollower {
         head = after;
         silence = new SilenceTimer(host.clock(), pace.leastWaitMillis, SILENCE_MILLIS, this::onSilence);
         tipQuery = new ChainTipQuery(verifier, host, servers, this::onLaterTip);
-        sources = new BlockSources(host, servers, () -> head.height() + 1);
+        pacer = new BlockRequestPacer(host.clock(), servers);
+        sources = new BlockSources(host, servers, pacer, () -> head.height() + 1);
         checker = new SegmentChecker(
                 verifier, host, sources, pace.leastWaitMillis / 2, new Verdicts(), () -> ask(BUSY_SILENCE_MILLIS));
         moveTo(after);
@@ -227,6 +229,7 @@ public final class ChainFollower {
 
     public void receive(NodeId sender, ChainMessage message) {
         if (message instanceof Blocks(ChainSegment segment)) {
+            pacer.onAnswer(sender, segment);
             if (checker.isNews(segment) && sources.answered(sender)) {
                 checker.offer(sender, segment);
             }
@@ -257,8 +260,8 @@ public final class ChainFollower {
         moveTo(verified.value().last());
         boolean stale = isStale();
         // Nothing that ends in a bridge is echoed or sealed, so a source that always adds one is as bad as a silent
-        // one.
-        if ((stale || !verified.value().bridge().isEmpty()) && isTooShort(verified.value())) {
+        // one. On a congested link a source has no competitor, so it could keep us waiting if it were kept.
+        if (pacer.isCongested() || ((stale || !verified.value().bridge().isEmpty()) && isTooShort(verified.value()))) {
             sources.drop(orderer);
         } else if (orderer.layer() == sources.layer()) {
             sources.prefer(orderer, pace.sources);
