@@ -97,7 +97,7 @@ So catching up needs no gate that waits for the kernel. The workers' saving coul
 
 In the last run the load was 77% of what the link carried, so 100 s is the least possible.
 
-At 31/60/13, with 45,000 a second on 300 Mbit/s, an executor that was paused for 5 s was at the tip 15 s later. **With 7,500 a second on 56 Mbit/s it still never caught up,** because of a fourth cause: [B2750](bugs/B2750-blocks-fetched-many-times-on-a-thin-link.md).
+At 31/60/13, with 45,000 a second on 300 Mbit/s, an executor that was paused for 5 s was at the tip 15 s later. **With 7,500 a second on 56 Mbit/s it still never caught up,** because of a fourth cause, [B2750](bugs/B2750-blocks-fetched-many-times-on-a-thin-link.md), which has since been fixed.
 
 `PauseForwarding` has no fields. A holder pauses for 600 ms, and the executor repeats it four times a second. So a lost message costs some copies, a dead executor needs no cleaning up, and a liar can pause only its own pieces.
 Each holder is judged alone, so a lying holder cannot have the others paused. A lying disperser whose batches are the only traffic can make honest holders late. The next 2.6 s of batches then cost one more round trip.

@@ -1,6 +1,6 @@
 # B2712: an executor that had fallen behind on a busy link never caught up
 
-Fixed for pieces. [Blocks](B2750-blocks-fetched-many-times-on-a-thin-link.md) can still fill a very thin link. Found in the simulator, by a model. It broke P11.
+Fixed. Copies of blocks could still fill a very thin link, which is [B2750](B2750-blocks-fetched-many-times-on-a-thin-link.md). Found in the simulator, by a model. It broke P11.
 
 ## How it showed
 

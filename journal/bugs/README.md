@@ -609,7 +609,7 @@ Each file says how its bug showed, what caused it, how it was fixed, what that c
 | [B2713](B2713-a-newcomer-counted-itself.md) | A restarted newcomer to ordering was ready below the tip | fixed |
 | [B2730](B2730-a-chicago-evening-was-booked-next-day.md) | A `camt.053` booked a Chicago evening on the next day | fixed |
 | [B2745](B2745-hedges-went-to-silent-peers.md) | A snapshot's hedges went from one silent peer to the next, and then filled the link | fixed |
-| [B2750](B2750-blocks-fetched-many-times-on-a-thin-link.md) | On a very thin link, a lagging executor receives blocks many times | open |
+| [B2750](B2750-blocks-fetched-many-times-on-a-thin-link.md) | On a very thin link, a lagging executor received blocks many times | fixed |
 
 ## What the fixes cost together
 

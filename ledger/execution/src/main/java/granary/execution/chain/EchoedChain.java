@@ -41,6 +41,9 @@ public final class EchoedChain {
     private static final int MAX_READS_A_TICK = 1024;
 
     public interface Listener {
+        /** The height of the last block that the ledger has run. */
+        long height();
+
         /** The log holds further blocks, or further ones are confirmed. */
         void logGrew();
 
@@ -62,6 +65,7 @@ public final class EchoedChain {
     private final BlockLog log;
     private final ChainFollower follower;
     private final EchoTally tally;
+    private final OwnLag lag;
     private final TimeCheck timeCheck;
 
     private final LogBackfill backfill;
@@ -117,6 +121,8 @@ public final class EchoedChain {
         follower = new ChainFollower(identity.verifier(), host, ChainFollower.Pace.LIVE, log.top(), this::onFinalized);
         follower.ifForked(this::onRival);
         tally = new EchoTally(peers);
+        lag = new OwnLag(log, tally);
+        follower.paceWhile(() -> lag.isFar(executors, listener.height()));
         timeCheck = new TimeCheck(host.clock());
         relay = new PeerRelay(peers, executors.faults(), tally, follower);
         backfill = new LogBackfill(identity, host, disk, log);

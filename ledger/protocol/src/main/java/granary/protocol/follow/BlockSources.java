@@ -1,5 +1,6 @@
 package granary.protocol.follow;
 
+import granary.protocol.chain.ChainSegment;
 import granary.protocol.genesis.Committee;
 import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
@@ -10,6 +11,7 @@ import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 
@@ -22,8 +24,10 @@ final class BlockSources {
     /** The most nodes that are asked for blocks at once. */
     private static final int MAX_SOURCES = 8;
 
+    /** Pacing ends at most this long after its cause, since the answers on a long path are always slow. */
+    private static final long LINGER_MILLIS = 10_000;
+
     private final Host host;
-    private final BlockRequestPacer pacer;
     private final LongSupplier wantedHeight;
 
     /** The nodes that we are asking, the one that last served us first. */
@@ -35,14 +39,22 @@ final class BlockSources {
     /** The nodes that have sent junk lately. {@link #askAlso} passes over them. */
     private final Set<NodeId> rejected = new HashSet<>();
 
+    private final BlockRequestPacer serversPacer;
+
+    /** The nodes of another layer have their own, so that silent servers cannot take all the turns. */
+    private final BlockRequestPacer othersPacer;
+
+    private BooleanSupplier paced = () -> false;
+    private long lingersUntilMillis = Long.MIN_VALUE;
     private Committee servers;
     private int nextCandidate;
 
-    BlockSources(Host host, Committee servers, BlockRequestPacer pacer, LongSupplier wantedHeight) {
+    BlockSources(Host host, Committee servers, LongSupplier wantedHeight) {
         this.host = host;
         this.servers = servers;
-        this.pacer = pacer;
         this.wantedHeight = wantedHeight;
+        serversPacer = new BlockRequestPacer(host.clock());
+        othersPacer = new BlockRequestPacer(host.clock());
         nextCandidate = host.random().nextInt(servers.size());
     }
 
@@ -50,10 +62,22 @@ final class BlockSources {
         return servers.layer();
     }
 
+    void paceWhile(BooleanSupplier condition) {
+        paced = condition;
+    }
+
+    void timeAnswer(NodeId node, ChainSegment segment) {
+        pacerOf(node).onAnswer(node, segment);
+    }
+
+    /** Whether requests are paced, and those to that node's layer take long. */
+    boolean isSlow(NodeId node) {
+        return pacerOf(node).isSlow();
+    }
+
     /** Keeps the sources whose seats the new committee still has. */
     void changeTo(Committee next) {
         servers = next;
-        pacer.changeTo(next);
         sources.removeIf(source -> !next.has(source.index()));
         rejected.clear();
     }
@@ -83,6 +107,10 @@ final class BlockSources {
 
     /** Doubles the number of sources. Those that are dropped from the list may still answer. */
     void widen() {
+        if (isPaced()) {
+            replaceOne();
+            return;
+        }
         int added = Math.min(Math.max(2, sources.size()), servers.size());
         for (int i = 0; i < added; i++) {
             NodeId node = candidate();
@@ -134,6 +162,16 @@ final class BlockSources {
                 .toList();
     }
 
+    /** The round moves on only with a request that is sent, or the same few nodes could get every turn. */
+    private void replaceOne() {
+        if (serversPacer.isDue()) {
+            NodeId node = candidate();
+            sources.clear();
+            sources.add(node);
+            request(node);
+        }
+    }
+
     private int stride() {
         return servers.size() % 7 == 0 ? 1 : 7;
     }
@@ -146,10 +184,28 @@ final class BlockSources {
 
     private void request(NodeId node) {
         long height = wantedHeight.getAsLong();
-        if (pacer.admit(node, height)) {
-            asked.add(node);
-            host.network().send(node, new ChainMessage.BlocksRequest(height));
+        if (!isPaced()) {
+            serversPacer.reset();
+            othersPacer.reset();
+        } else if (!pacerOf(node).admit(node, height)) {
+            return;
         }
+        asked.add(node);
+        host.network().send(node, new ChainMessage.BlocksRequest(height));
+    }
+
+    /** A full queue delays the news of how far behind we are too, so pacing lingers while the answers are slow. */
+    private boolean isPaced() {
+        long nowMillis = host.clock().steadyMillis();
+        if (paced.getAsBoolean()) {
+            lingersUntilMillis = nowMillis + LINGER_MILLIS;
+            return true;
+        }
+        return nowMillis < lingersUntilMillis && serversPacer.isSlow();
+    }
+
+    private BlockRequestPacer pacerOf(NodeId node) {
+        return node.layer() == layer() ? serversPacer : othersPacer;
     }
 
     /**

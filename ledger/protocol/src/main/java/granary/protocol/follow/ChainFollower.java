@@ -13,6 +13,7 @@ import granary.protocol.verify.Fault;
 import granary.protocol.verify.Verified;
 import granary.protocol.verify.Verifier;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -72,7 +73,6 @@ public final class ChainFollower {
     private final Pace pace;
     private final Consumer<Verified<ChainSegment>> next;
     private final ChainTipQuery tipQuery;
-    private final BlockRequestPacer pacer;
     private final BlockSources sources;
     private final SegmentChecker checker;
     private final SilenceTimer silence;
@@ -104,8 +104,7 @@ public final class ChainFollower {
         head = after;
         silence = new SilenceTimer(host.clock(), pace.leastWaitMillis, SILENCE_MILLIS, this::onSilence);
         tipQuery = new ChainTipQuery(verifier, host, servers, this::onLaterTip);
-        pacer = new BlockRequestPacer(host.clock(), servers);
-        sources = new BlockSources(host, servers, pacer, () -> head.height() + 1);
+        sources = new BlockSources(host, servers, () -> head.height() + 1);
         checker = new SegmentChecker(
                 verifier, host, sources, pace.leastWaitMillis / 2, new Verdicts(), () -> ask(BUSY_SILENCE_MILLIS));
         moveTo(after);
@@ -147,6 +146,11 @@ public final class ChainFollower {
      */
     public void ifForked(Consumer<ChainSegment> rival) {
         forked = rival;
+    }
+
+    /** While the caller is far behind, the sources are asked {@linkplain BlockRequestPacer one at a time}. */
+    public void paceWhile(BooleanSupplier isFarBehind) {
+        sources.paceWhile(isFarBehind);
     }
 
     /** The last block delivered. */
@@ -229,7 +233,7 @@ public final class ChainFollower {
 
     public void receive(NodeId sender, ChainMessage message) {
         if (message instanceof Blocks(ChainSegment segment)) {
-            pacer.onAnswer(sender, segment);
+            sources.timeAnswer(sender, segment);
             if (checker.isNews(segment) && sources.answered(sender)) {
                 checker.offer(sender, segment);
             }
@@ -260,8 +264,9 @@ public final class ChainFollower {
         moveTo(verified.value().last());
         boolean stale = isStale();
         // Nothing that ends in a bridge is echoed or sealed, so a source that always adds one is as bad as a silent
-        // one. On a congested link a source has no competitor, so it could keep us waiting if it were kept.
-        if (pacer.isCongested() || ((stale || !verified.value().bridge().isEmpty()) && isTooShort(verified.value()))) {
+        // one.
+        if (((stale || !verified.value().bridge().isEmpty()) && isTooShort(verified.value()))
+                || sources.isSlow(orderer)) {
             sources.drop(orderer);
         } else if (orderer.layer() == sources.layer()) {
             sources.prefer(orderer, pace.sources);

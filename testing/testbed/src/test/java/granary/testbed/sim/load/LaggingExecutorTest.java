@@ -10,7 +10,6 @@ import granary.testbed.bench.fault.PlannedFault;
 import granary.testbed.bench.fault.TargetRole;
 import granary.testbed.sim.NetworkSize;
 import granary.testbed.sim.cost.Hardware;
-import granary.testkit.KnownBug;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
@@ -29,7 +28,6 @@ class LaggingExecutorTest {
 
     /** More holders make each certificate larger, so that copies of blocks can fill the link. */
     @Test
-    @KnownBug(value = "B2750", failsWith = "the lag in blocks")
     void aPausedExecutorCatchesUpOnALinkThatCopiesOfBlocksWouldFill() {
         assertCatchesUp(new NetworkSize(4, 16, 4), 1500, 12, 40, 5, 24);
     }
