@@ -30,7 +30,10 @@ Storage nodes and auditors are not paced. They ask one source, and have no sign 
 | 7/31/4; 3,500; 28 Mbit/s; 10 s | 65 behind after 20 s | At the tip after 14 s |
 | 31/60/13; 7,500; 56 Mbit/s; 10 s | 72 behind after 14 s, and growing | At the tip after 14 s |
 
-These are single runs, made before the lingering had its limit.
+These are single runs. The first two were made before the lingering had its limit.
+
+The wait under faults was compared once at full size, with ten orderers hiding blocks, three executors dead, and three more killed or paused by turns. The longest wait was 3,684 ms, against 3,687 before.
+It came while five executors were away. Two runs without faults, one small and one at full size, have the same trace hashes as before.
 
 ## What did not work
 
