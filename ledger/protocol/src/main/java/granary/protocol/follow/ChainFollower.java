@@ -13,6 +13,7 @@ import granary.protocol.verify.Fault;
 import granary.protocol.verify.Verified;
 import granary.protocol.verify.Verifier;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -147,6 +148,11 @@ public final class ChainFollower {
         forked = rival;
     }
 
+    /** While the caller is far behind, the sources are asked {@linkplain BlockRequestPacer one at a time}. */
+    public void paceWhile(BooleanSupplier isFarBehind) {
+        sources.paceWhile(isFarBehind);
+    }
+
     /** The last block delivered. */
     public BlockHeader head() {
         return head;
@@ -227,6 +233,7 @@ public final class ChainFollower {
 
     public void receive(NodeId sender, ChainMessage message) {
         if (message instanceof Blocks(ChainSegment segment)) {
+            sources.timeAnswer(sender, segment);
             if (checker.isNews(segment) && sources.answered(sender)) {
                 checker.offer(sender, segment);
             }
@@ -258,7 +265,8 @@ public final class ChainFollower {
         boolean stale = isStale();
         // Nothing that ends in a bridge is echoed or sealed, so a source that always adds one is as bad as a silent
         // one.
-        if ((stale || !verified.value().bridge().isEmpty()) && isTooShort(verified.value())) {
+        if (((stale || !verified.value().bridge().isEmpty()) && isTooShort(verified.value()))
+                || sources.isSlow(orderer)) {
             sources.drop(orderer);
         } else if (orderer.layer() == sources.layer()) {
             sources.prefer(orderer, pace.sources);
