@@ -47,3 +47,8 @@ Each ran once, with `--load 15000 --links 40:500 --sites 3 --loss 0.1 --weight 8
 | `hoard-and-stall` | 2,105 | the same run | 2,632 | 2,632 |
 
 Attacks with stalling leaders hardly change, since their time goes in ordering. Lying dispersers keep their members' share of the queue, and nine of them still fill the old window. A lying leader may fill it too.
+
+## On real processes
+
+Three pairs of runs on 32 cores with AVX2 compared `d21de96e` with a commit that had this rule, bulk fetching and the quicker starts. **No fewer transfers were late:** 491,321, 319,633 and 298,700 in a million before, and 513,593, 313,630 and 276,381 after.
+In the two pairs that the host did not disturb, the longest wait fell from 11.3 and 9.0 s to 7.6 and 7.0 s. That machine was overloaded by the honest load alone, so the simulator's gain was not confirmed.

@@ -1617,3 +1617,7 @@ These were not recorded:
 | The fuzz targets of trades use the vectors of version 3 | Those include every layout of version 2. No fuzz target now runs the rules under version 2 |
 
 All 213 planted bugs find their lines and their tests, and compile. `acknowledgement-never-repeated` had gone stale. It was mended and planted, and its test caught it.
+
+## Two further second readings
+
+The wider sign that `stale-read` was caught, and the two checkers and one test that the second reading above made stricter, were each read by a model that had not written them. It found the first as strict, since the client must still pass the liar over within the same limit, and the others stricter.

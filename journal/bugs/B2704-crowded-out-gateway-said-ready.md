@@ -9,3 +9,5 @@
 **Limit.** Where 64 links belong to processes with at most eight each, a gateway that comes later is refused. Its `/ready` then says so.
 
 **Tests.** `CrowdedMemberTest`, and `ProxiedLinksTest.connectionsThatAProxyKeepsAfterTheirClientsHaveGoneGiveWay`. No test isolates what `/ready` now adds, since it cannot choose which of a gateway's links is refused.
+
+The finder's script no longer compiles, since the Java client now connects only from a `DirectorySource`. With that one call changed, it finds the product right.

@@ -36,7 +36,16 @@ public final class PieceRepairer {
     /** The total size of the batches that may be under repair at once. */
     private static final long MAX_BYTES = 16 << 20;
 
-    private record Repair(RepairQueue backlog, RepairQueue.Item item) {
+    /** One attempt. It is no record, since the late result of an abandoned attempt must not end a later one of the same item. */
+    private static final class Repair {
+        private final RepairQueue backlog;
+        private final RepairQueue.Item item;
+
+        Repair(RepairQueue backlog, RepairQueue.Item item) {
+            this.backlog = backlog;
+            this.item = item;
+        }
+
         CertifiedBatch batch() {
             return item.batch();
         }
@@ -233,10 +242,10 @@ public final class PieceRepairer {
     }
 
     private void finish(List<Repair> done, Writes writes) {
-        done.forEach(repair -> repair.backlog().remove(repair.item(), writes));
+        done.forEach(repair -> repair.backlog.remove(repair.item, writes));
         disk.write(writes, () -> {
             for (Repair repair : done) {
-                repair.backlog().onRemoved(repair.item());
+                repair.backlog.onRemoved(repair.item);
                 if (repairs.remove(repair.batch().id(), repair)) {
                     bytesInRepair -= repair.batch().header().length();
                 }
