@@ -1621,3 +1621,9 @@ All 213 planted bugs find their lines and their tests, and compile. `acknowledge
 ## Two further second readings
 
 The wider sign that `stale-read` was caught, and the two checkers and one test that the second reading above made stricter, were each read by a model that had not written them. It found the first as strict, since the client must still pass the liar over within the same limit, and the others stricter.
+
+## A lying teacher whose answers never end
+
+`IndexerRecoveryTest.afterASnapshotItServesWhatItHasAndFillsInTheRestPastALyingTeacher` failed when B2750's fix shifted its random numbers. It demands that the liar be blamed within 12 s, in which it is asked twice.
+One of the liar's four ways to spoil an answer is never to end it, which proves nothing, and a trace showed that it drew that both times. During that wait the test now turns such an answer into a false one that ends.
+Its seed and limits are the same. It no longer meets an endless answer before the blame, which `EveryLieTest` and this class's test of power cuts beside a liar still may.

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import granary.client.answer.StatementAnswer;
 import granary.execution.index.IndexMode;
+import granary.protocol.codec.Bytes;
 import granary.protocol.genesis.Layer;
 import granary.protocol.message.ChunkQuery;
 import granary.protocol.message.ExecutionMessage;
@@ -81,9 +82,17 @@ class IndexerRecoveryTest {
         SimNetwork.Rule onlyTheLiar = indexed.world
                 .links()
                 .drop(envelope -> asksForEntries(envelope) && !envelope.to().equals(indexed.executor(0)));
+        // An answer that never ends proves no lie, so the liar's are cut off after their first part.
+        SimNetwork.Rule ending = indexed.world
+                .links()
+                .rewrite(envelope -> envelope.message() instanceof ExecutionMessage.Chunk chunk
+                                && chunk.parts() == ExecutionMessage.Chunk.MAX_PARTS
+                        ? new ExecutionMessage.Chunk(chunk.request(), 0, 1, Bytes.wrap(new byte[1]))
+                        : envelope.message());
         untaught.lift();
         indexed.runUntil(
                 "the lie", () -> indexer.monitor().hasBlamed(indexed.executor(0).id(), Fault.BAD_SNAPSHOT));
+        ending.lift();
         onlyTheLiar.lift();
         awaitWhole(indexed, indexer);
         indexed.assertServesEverything(indexer);
