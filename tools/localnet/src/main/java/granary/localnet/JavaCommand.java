@@ -3,6 +3,7 @@ package granary.localnet;
 import granary.member.node.ClassPath;
 import granary.member.node.JvmOptions;
 import granary.member.node.NodeCache;
+import granary.protocol.genesis.Layer;
 import granary.protocol.membership.Directory;
 import granary.runtime.monitor.DefaultLogging;
 import java.io.File;
@@ -52,8 +53,12 @@ final class JavaCommand {
                 alone
                         ? options.onOwnMachine(node.seat().layer(), directory)
                         : options.onSharedMachine(node.seat().layer(), directory));
+        String kind = node.seat().layer() == Layer.EXECUTION ? "EXECUTOR" : "OTHER";
+        words.addAll(List.of(System.getenv().getOrDefault("TRIAL_OPTS_" + kind, "-Dtrial").split(" ", -1)));
+        String nice = System.getenv("TRIAL_NICE_" + kind);
+        List<String> wrapper = nice == null ? List.of() : List.of("nice", "-n", nice);
         words.addAll(List.of(nodeProgram.mainClass(), node.config().toString()));
-        return loggingTo(node.log(), java(detached ? List.of(SETSID.toString()) : List.of(), classPath, words))
+        return loggingTo(node.log(), java(detached ? List.of(SETSID.toString()) : wrapper, classPath, words))
                 .directory(node.dir().toFile());
     }
 
