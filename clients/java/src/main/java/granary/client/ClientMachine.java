@@ -178,7 +178,7 @@ public final class ClientMachine implements Machine {
         lapsedClaimsResolver =
                 new OutcomeResolver<>(verifier, responseVerifier, peerHealth, ledger, floor, lapsedClaims);
         outbox = new TransactionOutbox(
-                epoch.timing(), host.clock(), ledger, window, sender, receiptWatcher, lapsed, lapsedClaims);
+                epoch.timing(), host, ledger, window, sender, receiptWatcher, lapsed, lapsedClaims);
         resolver = new OutcomeResolver<>(verifier, responseVerifier, peerHealth, ledger, floor, outbox);
         earlyTransactions = new EarlyTransactions(host.clock(), ledger, epoch.timing(), window);
         transactionWatcher = new TransactionWatcher(

@@ -45,6 +45,12 @@ final class ShortcutChoice {
     /** How long the reports of a disperser count for nothing once one has proved false. */
     private static final long DISBELIEF_MILLIS = 600_000;
 
+    /** On a crowded machine, a disperser has this many receipt deadlines for a parcel, or for its next report. */
+    private static final int CROWDED_DEADLINES = 3;
+
+    /** The longest that a parcel waits for a disperser on a crowded machine, however steadily that reports older ones. */
+    private static final long MAX_PATIENCE_MILLIS = 10_000;
+
     private final LedgerClock ledger;
     private final Timing timing;
     private long anyLateMillis = LedgerClock.NEVER;
@@ -61,6 +67,7 @@ final class ShortcutChoice {
     private long falseReportMillis = LedgerClock.NEVER;
     private long overloadedMillis = LedgerClock.NEVER;
     private long newestReported = -1;
+    private long newestReportMillis = LedgerClock.NEVER;
     private long quietMillis;
     private long blamedMillis = LedgerClock.NEVER;
     private long congestedMillis = LedgerClock.NEVER;
@@ -105,7 +112,10 @@ final class ShortcutChoice {
     /** @param parcel null if it has all its answers already */
     void onReported(long number, @Nullable Parcel parcel, long height, long nowMillis) {
         if (nowMillis - falseReportMillis >= DISBELIEF_MILLIS) {
-            newestReported = Math.max(newestReported, Math.min(number, newestByShortcut));
+            if (Math.min(number, newestByShortcut) > newestReported) {
+                newestReported = Math.min(number, newestByShortcut);
+                newestReportMillis = nowMillis;
+            }
             if (parcel != null && parcel.byShortcut && parcel.reportedHeight == 0) {
                 parcel.reportedHeight = height;
                 parcel.reportedMillis = nowMillis;
@@ -132,6 +142,22 @@ final class ShortcutChoice {
                 && !hasWaitedInVain(parcel, nowMillis);
     }
 
+    /**
+     * Whether a client on a crowded machine leaves an overdue parcel with the disperser. The likely cause is then a lack of
+     * processors, which copies and own lanes would only worsen. It waits for as long as the disperser is working towards the parcel, or has reported it.
+     */
+    boolean bearsWith(Parcel parcel, long nowMillis) {
+        if (!parcel.byShortcut || parcel.inOwnLane || nowMillis - parcel.launchedMillis >= MAX_PATIENCE_MILLIS) {
+            return false;
+        }
+        anyLateMillis = nowMillis;
+        long sinceMillis = parcel.number > newestReported
+                ? Math.max(parcel.launchedMillis, newestReportMillis)
+                : parcel.launchedMillis;
+        return nowMillis - sinceMillis < CROWDED_DEADLINES * timing.receiptDeadlineMillis()
+                || (isReported(parcel, nowMillis) && ledger.height() < parcel.reportedHeight);
+    }
+
     /** Notes that a parcel's deadline has come, before it is marked as late. Returns whether a trial begins. */
     boolean onOverdue(Parcel parcel, long nowMillis) {
         anyLateMillis = nowMillis;
@@ -142,7 +168,8 @@ final class ShortcutChoice {
         if (nowMillis - lateMillis >= 2 * SHORTCUT_RETRY_MILLIS) {
             nextTrialMillis = nowMillis + TRIAL_INTERVAL_MILLIS;
         }
-        boolean shortcutFailed = parcel.byShortcut && (!parcel.late || parcel.reportedHeight > 0);
+        boolean shortcutFailed =
+                parcel.byShortcut && (parcel.lateLedgerMillis == Long.MAX_VALUE || parcel.reportedHeight > 0);
         chooseQuietTime(
                 nowMillis - Math.min(lateMillis + quietMillis, shortcutFailed ? returnedMillis : Long.MAX_VALUE));
         lateMillis = nowMillis;

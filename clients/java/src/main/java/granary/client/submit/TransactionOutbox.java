@@ -11,6 +11,8 @@ import granary.protocol.genesis.Timing;
 import granary.protocol.keys.Claim;
 import granary.protocol.message.ClientMessage;
 import granary.protocol.port.Clock;
+import granary.protocol.port.Host;
+import granary.protocol.port.Workers;
 import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionId;
 import granary.protocol.transaction.TransactionKey;
@@ -59,6 +61,7 @@ public final class TransactionOutbox implements OpenOutcomeQueries<PendingTransa
 
     private final Timing timing;
     private final Clock clock;
+    private final Workers workers;
     private final long receiptDeadlineMillis;
     private final RetryingSender sender;
     private final ReceiptWatcher receiptWatcher;
@@ -85,7 +88,7 @@ public final class TransactionOutbox implements OpenOutcomeQueries<PendingTransa
 
     public TransactionOutbox(
             Timing timing,
-            Clock clock,
+            Host host,
             LedgerClock ledger,
             SendWindow window,
             RetryingSender sender,
@@ -95,7 +98,8 @@ public final class TransactionOutbox implements OpenOutcomeQueries<PendingTransa
         this.timing = timing;
         this.lapsed = lapsed;
         this.lapsedClaims = lapsedClaims;
-        this.clock = clock;
+        clock = host.clock();
+        workers = host.workers();
         this.ledger = ledger;
         shortcut = new ShortcutChoice(timing, ledger);
         this.window = window;
@@ -302,24 +306,19 @@ public final class TransactionOutbox implements OpenOutcomeQueries<PendingTransa
         if (executionLags() && receiptWatcher.quorumWatchedAt(launched, ledger.heardMillis())) {
             shortcut.onOverload(ledger.heardMillis());
         }
-        if (nowMillis - ledger.heardMillis() > receiptDeadlineMillis
+        boolean crowded = !launched.isEmpty() && workers.isCrowded();
+        if (!crowded
+                && nowMillis - ledger.heardMillis() > receiptDeadlineMillis
                 && receiptWatcher.quorumWatchedAt(launched, nowMillis)) {
             shortcut.onStall();
         }
         for (Parcel parcel : launched) {
             if (nowMillis >= parcel.overdueMillis) {
                 parcel.overdueMillis = nowMillis + receiptDeadlineMillis;
-                if (shortcut.onOverdue(parcel, nowMillis)) {
-                    sender.handToDisperser(shortcut.chooseForTrial(launched(), nowMillis));
-                }
-                if (shortcut.isOvertaken(parcel, nowMillis)) {
-                    sender.handToDisperser(parcel);
+                if (!(crowded && shortcut.bearsWith(parcel, nowMillis))) {
+                    failOver(parcel, nowMillis);
                 }
                 backOff(congested);
-                if (!shortcut.awaitsExecution(parcel, nowMillis)) {
-                    parcel.lateLedgerMillis = ledger.estimateMillis();
-                    sender.onOverdue(parcel);
-                }
                 parcel.late = true;
                 receiptWatcher.onOverdue(parcel);
             }
@@ -329,6 +328,19 @@ public final class TransactionOutbox implements OpenOutcomeQueries<PendingTransa
         send();
         reviewing = false;
         keepReviewing();
+    }
+
+    private void failOver(Parcel parcel, long nowMillis) {
+        if (shortcut.onOverdue(parcel, nowMillis)) {
+            sender.handToDisperser(shortcut.chooseForTrial(launched(), nowMillis));
+        }
+        if (shortcut.isOvertaken(parcel, nowMillis)) {
+            sender.handToDisperser(parcel);
+        }
+        if (!shortcut.awaitsExecution(parcel, nowMillis)) {
+            parcel.lateLedgerMillis = ledger.estimateMillis();
+            sender.onOverdue(parcel);
+        }
     }
 
     /** Parcels leave in order, so those that are late or overtaken come first. The rest, normally all, are not looked at. */

@@ -33,6 +33,9 @@ public final class SharedDisperser implements Disperser.Owner {
     /** The transactions that may wait at a disperser from one member. Both limits grow with the capacity. */
     private static final int MAX_WAITING_BYTES_EACH = 10 << 20;
 
+    /** On a crowded machine a submission is kept for this long, since a client there waits as long for a working disperser. */
+    private static final long CROWDED_WAIT_MILLIS = 10_000;
+
     private final class ClientSubmission implements Submission {
         private final int member;
         private final List<Bytes> transactions;
@@ -43,8 +46,10 @@ public final class SharedDisperser implements Disperser.Owner {
             member = client.member();
             transactions = new ArrayList<>(submit.transactions());
             countdown = new OrderReports.Countdown(client, submit);
-            untilMillis =
-                    host.clock().steadyMillis() + identity.epoch().timing().receiptDeadlineMillis();
+            untilMillis = host.clock().steadyMillis()
+                    + (isAtHalfPace()
+                            ? CROWDED_WAIT_MILLIS
+                            : identity.epoch().timing().receiptDeadlineMillis());
         }
 
         @Override
