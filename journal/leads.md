@@ -134,3 +134,11 @@ Half an hour of `scripts/fuzz machines` on `34b7ffae` found nothing in 11 millio
 - While a holder has a wrong pack and no proof file, its status at times omits the advice to move the pack away. It also names only the highest such volume.
 - `down` of `936464d3` left running the holders that this release had started in its folder, in three runs of three. The cause was not looked for.
 - `inspect` passes a folder that holds another holder's data. The node then refuses to start.
+
+## Left by the work on 0.5.0
+
+- In the simulator at full size, false progress reports beside a flood of stripe requests made one wait 2.2 s while two executors returned. Either lie alone gave 0.7 s. The cause is unknown.
+- On a crowded machine executors still make 130,000 to 300,000 single requests for pieces in the drill's restarts, for batches that were not forwarded whole.
+- By reading: more than f executors could forge an entry whose return has a reference of 142 bytes, where `ReturnRules.linked` assumes at most 140.
+- `hold show` says `active` of a hold whose payer the issuer has frozen. `gateway token create` succeeds in a folder that has only a reading key. A route's error tells the payer's caller to ask `/v1/token`, which is the other bank's.
+- A gateway whose volume hangs on reads still holds up requests that carry a token. A firewall that shuts out only some members leaves a node `ready`.

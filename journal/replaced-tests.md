@@ -1627,3 +1627,4 @@ The wider sign that `stale-read` was caught, and the two checkers and one test t
 `IndexerRecoveryTest.afterASnapshotItServesWhatItHasAndFillsInTheRestPastALyingTeacher` failed when B2750's fix shifted its random numbers. It demands that the liar be blamed within 12 s, in which it is asked twice.
 One of the liar's four ways to spoil an answer is never to end it, which proves nothing, and a trace showed that it drew that both times. During that wait the test now turns such an answer into a false one that ends.
 Its seed and limits are the same. It no longer meets an endless answer before the blame, which `EveryLieTest` and this class's test of power cuts beside a liar still may.
+A second reader found the old test wrong, and the first replacement weaker: its false answer was one zero byte, which did not even parse. It now alters the liar's true bytes, as that reader proposed.

@@ -39,3 +39,5 @@ Lists and assets' feeds change no rule, but an executor of 0.4.0 does not know t
 - One chaos run in ten, from seed 40,000, starts with version 2 and activates version 3 during its storm.
   At first its nodes could lie beforehand, and seed 640011 never activated: a faulty orderer did not sign *ready*. That is the documented rule, whose remedy is to expel the node, so the run demanded too much.
   Until the activation, those runs now have crashes, pauses and partitions, but no liars. No chaos run covers the expulsion before an activation.
+
+The drill `from-0.4` passed again on `a92731a8`, which also has the new messages between the layers. A ledger that `d21de96e` had made opened whole there, and its audit passed.

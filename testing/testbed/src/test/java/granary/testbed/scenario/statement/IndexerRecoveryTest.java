@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import granary.client.answer.StatementAnswer;
 import granary.execution.index.IndexMode;
-import granary.protocol.codec.Bytes;
 import granary.protocol.genesis.Layer;
 import granary.protocol.message.ChunkQuery;
 import granary.protocol.message.ExecutionMessage;
@@ -15,6 +14,7 @@ import granary.protocol.statement.FeedPage;
 import granary.protocol.transaction.TransactionBody;
 import granary.protocol.verify.Fault;
 import granary.testbed.byzantine.plan.Lie;
+import granary.testbed.byzantine.support.Forgery;
 import granary.testbed.sim.NetworkSize;
 import granary.testbed.sim.SimAdversary;
 import granary.testbed.sim.SimMessage;
@@ -82,12 +82,13 @@ class IndexerRecoveryTest {
         SimNetwork.Rule onlyTheLiar = indexed.world
                 .links()
                 .drop(envelope -> asksForEntries(envelope) && !envelope.to().equals(indexed.executor(0)));
-        // An answer that never ends proves no lie, so the liar's are cut off after their first part.
+        // An answer that never ends proves no lie, so the liar's are altered and ended instead.
         SimNetwork.Rule ending = indexed.world
                 .links()
                 .rewrite(envelope -> envelope.message() instanceof ExecutionMessage.Chunk chunk
                                 && chunk.parts() == ExecutionMessage.Chunk.MAX_PARTS
-                        ? new ExecutionMessage.Chunk(chunk.request(), 0, 1, Bytes.wrap(new byte[1]))
+                        ? new ExecutionMessage.Chunk(
+                                chunk.request(), 0, 1, Forgery.altered(chunk.bytes(), indexed.world.random()))
                         : envelope.message());
         untaught.lift();
         indexed.runUntil(
