@@ -64,3 +64,85 @@ So the machines are busy, and each must be given less to do. [Compiling once](co
 | The restarts, third run, on a second such machine | 992,016 | 43,299; 92,260; 95,955 | 26.5 |
 
 In the first five runs the probe asked each node for its first page of metrics during the load, which costs about 7 CPU seconds in all. It now does that in the warm-up.
+
+## After: release 0.5.0
+
+This release [fetches in bulk](bulk-fetching.md), [starts executors sooner](executor-start.md), [compiles once](compile-once.md), [defers acknowledgements](deferred-acknowledgements.md) and has [patient clients](patient-clients.md).
+**The released code itself was not timed.** Its clients wait 3.5 s at most, where those of `463bff44` and `382fd315` wait 10 s, and it has a few later fixes.
+
+The table is of `463bff44`: one run for each column, after a warm-up of 45 s, on another machine with only AVX2. The limits are as above.
+
+| | Calm | Every node restarts in 72 s | The limit (estimated) |
+|---|---|---|---|
+| **The wait:** typical; slowest 1% | 496 ms; 1.8 s | 17 s; 72 s | 0.25 s; 0.3 s |
+| Late in a million | 2,137 | 979,417 | 0 |
+| Cores of the nodes; of the clients | 20.1; 2.8 | 26.3; 2.3 | 7 calm, and 9 with restarts; 1 |
+| **Phases,** ms, as above. The restarts have only means | | | |
+| The client has no room to send | 11 | 6,615 | 0 |
+| The client signs | 4 | 11 | 0.05 |
+| A holder checks and syncs its piece | 10; 50; 9 / 10 / 11 | 21 | 3 |
+| From a certificate to its finalized block | 287; 500; 141 / 143 / 143 | 1,842 | 70 |
+| From the block to its execution | 71; 250; 59 / 60 / 61 | 3,367 | 5 |
+| Of that, fetching a batch that was not forwarded | 56; 100; 18 / 40 / 40 | 1,114 | 40 |
+| Of that, applying the block | 25; 100; 22 / 23 / 23 | 137 | 2 |
+| **From a kill until ready,** s: half / 90% / last | | | |
+| Orderers | | 11 / 13 / 14 | 2 |
+| Holders | | **66 / 68 / 70** | 2 |
+| Executors | | 33 / 43 / 44 | 5 |
+| **A node's loop,** % of the time: running (in the kernel) / queued / asleep | | | |
+| Orderers | 12 (2) / 19 / 69 | | |
+| Holders | 5 (1) / 9 / 86 | | |
+| Executors | 22 (3) / 21 / 57 | | |
+| **The machine,** %: computing; kernel; idle for the disk; idle | 60; 10; 1; 28 | 84; 9; 0; 6 | |
+| Cores: loops; workers; disk threads; collectors | 10.3; 6.9; 1.3; 0.2 | 9.5; 5.3; 0.8; 0.7 | |
+| Cores: compiling; starting | 0.8; 0 | **6.8; 1.8** | |
+| Threads queued for a core, on average | 28 | 129 | |
+| A sync, ms: orderer; holder; executor | 4; 6; 6 | 4; 6; 7 | |
+| MB/s sent; written | 184; 83 | 174; 62 | |
+
+The nodes' means begin at the fifth second, and the first figure at time 0. Their gap in the calm run's ordering shows that its slowest seconds were the first.
+
+### Every run against `d21de96e`
+
+Each pair ran by turns on one machine with only AVX2, with the probe on. No run had a violation or an unanswered transfer. **Only the liars ran three times:** six whole drills take 45 minutes, which we did not have.
+The burst was held for 30 s, and not for five minutes. A star marks a run from which the host withheld over 80 CPU seconds, which favours the other.
+
+| | `d21de96e` | New | Its commit |
+|---|---|---|---|
+| The whole drill: late in a million | 999,418* | 846,565 | `382fd315` |
+| Over 5 s | 3,688,108* | 2,351,882 | |
+| Median; longest, s | 55; 184* | 12.6; 142 | |
+| Late in `restart`; `slow`; `site` | 1,167,972; 391,751; 708,381 | 1,133,919; 391,751; 706,600 | |
+| Late in `wipe`; `replace` | 375,494; 1,049,487 | 235,549; 660,436 | |
+| Six liars: late in a million | 491,321*; 319,633; 298,700 | 513,593*; 313,630; 276,381 | `a7d6d457` |
+| Their median, s | 1.95*; 1.46; 1.39 | 2.06*; 1.30; 1.22 | |
+| Their longest, s | 14.5*; 11.3; 9.0 | 15.9*; 7.6; 7.0 | |
+| The burst: worst p99, s | 25.8 | 23.7 | `382fd315` |
+| Its late in a million; median, s | 699,467; 3.4 | 488,621; 1.9 | |
+| At 100 a second: cores of orderers, holders and executors | 6.0, 4.3, 2.9 | 5.0, 4.1, 2.8 | `382fd315` |
+| In all, by the benchmark's count; median, ms | 13.4; 145 | 12.2; 143 | |
+
+The host withheld 593 CPU seconds from the old drill, 5% of what it used, and 7 from the new one. `a7d6d457` has neither deferred acknowledgements nor patient clients.
+The idle cores of `d21de96e` were 15.6 on the first machine, so the gain of 1.2 is less than the difference between machines. It is nearly all in the orderers' loops, where we expected it.
+
+The restarts alone ran on four machines, and mostly not by turns:
+
+| Commit | Late in a million | Median; longest, s |
+|---|---|---|
+| `d21de96e` | 989,553; 989,298; 992,016* | 42, 31, 43*; 95, 86, 96* |
+| `a7d6d457` | 921,237 | 6.9; 63 |
+| `ba5f8bec`, with deferred acknowledgements | 977,702 | 8.4; 70 |
+| `463bff44`, with patient clients too | 979,417 | 17.2; 75 |
+
+[Compiling once](compile-once.md#at-full-size) has five more, and [patient clients](patient-clients.md#results) two at 6,000 a second and the other calm run.
+
+## What stands in the way
+
+The collapse is shallower: the saved rate no longer falls to nothing. But every target is missed, and the late count has hardly moved.
+
+- **The fixed cost leaves no room.** The nodes take 12 cores at 100 a second, six times the measured floor of 2, and nodes and clients take 23 at 15,000. With about a tenth of the machine idle even when it is overloaded, some six cores are left for faults.
+- **The restarts need more than that, whatever the load.** Compiling and starting alone take 8.6 cores, and repair about one. At only 6,000 a second they still filled the machine, and 897,000 in a million were late. A new orderer or holder spends 4.7 CPU seconds on those two, and an executor 10.6.
+- **Executors are out for 33 s each,** so six of the 13 are missing at once. They still make 160,000 to 300,000 single requests for pieces in a run. A holder is ready later than before, after 66 s against 55.
+- **Overload feeds itself.** In the restarts and under the liars, 87 to 100% of the transfers go in members' own lanes, in five to twenty times as many batches as the dispersers cut.
+- **A backlog does not end for everybody.** In the whole drill the median was back at 3 s by the 170th second, while some transfers waited until after the load had ended. We suspect the busiest member, whose rate is near its reservation, but did not check.
+- **In the burst the executors are the limit.** Their workers took 7.9 cores on average, and the ledger saved 31,000 a second before and after.
