@@ -1628,3 +1628,9 @@ The wider sign that `stale-read` was caught, and the two checkers and one test t
 One of the liar's four ways to spoil an answer is never to end it, which proves nothing, and a trace showed that it drew that both times. During that wait the test now turns such an answer into a false one that ends.
 Its seed and limits are the same. It no longer meets an endless answer before the blame, which `EveryLieTest` and this class's test of power cuts beside a liar still may.
 A second reader found the old test wrong, and the first replacement weaker: its false answer was one zero byte, which did not even parse. It now alters the liar's true bytes, as that reader proposed.
+
+## Tests that fail without their fixes
+
+On `a7565272`, a model that wrote none of them undid fourteen fixes, one at a time, and each one's test failed for the right reason.
+They were B2217, B2646, B2702, B2703, B2709, B2711, B2770, the totals of `pay`, the ceremony's limit on one owner, governance keys, observers, tokens' limits, TypeScript's defaults and `follow`'s TLS.
+B2702's test guards the runtime only when it runs against the archive. `GatewayFixture.down` throws and leaves its nodes running if the gateway never started, which is not mended.
