@@ -18,16 +18,21 @@
   </licenses>
 
   <modules>
+    <module>ledger/crypto</module>
     <module>ledger/protocol</module>
+    <module>ledger/peer</module>
+    <module>ledger/history</module>
     <module>ledger/storage</module>
     <module>ledger/ordering</module>
     <module>ledger/execution</module>
     <module>ledger/runtime</module>
     <module>clients/java</module>
+    <module>clients/payments</module>
     <module>clients/custody</module>
-    <module>tools/member</module>
+    <module>clients/files</module>
     <module>clients/backoffice</module>
     <module>clients/gateway</module>
+    <module>tools/member</module>
     <module>tools/localnet</module>
     <module>tools/terminal</module>
     <module>testing/simulator</module>
@@ -44,6 +49,8 @@
     <!-- Empty means the jar with every platform's library; the linux-x86_64 profile narrows it. -->
     <rocksdb.classifier/>
     <test.jvm.flags>"@${maven.multiModuleProjectDirectory}/testing/testkit/jvm.options"</test.jvm.flags>
+    <!-- A module keeps in src/samples the test data that another module's tests borrow by naming it here. -->
+    <borrowed.samples>${project.basedir}/src/samples/java</borrowed.samples>
     <!-- So that -Dtest=Name works together with -am, whose other modules have no such test. -->
     <surefire.failIfNoSpecifiedTests>false</surefire.failIfNoSpecifiedTests>
     <failsafe.failIfNoSpecifiedTests>false</failsafe.failIfNoSpecifiedTests>
@@ -53,7 +60,22 @@
     <dependencies>
       <dependency>
         <groupId>org.granary</groupId>
+        <artifactId>crypto</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.granary</groupId>
         <artifactId>protocol</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.granary</groupId>
+        <artifactId>peer</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.granary</groupId>
+        <artifactId>history</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
@@ -78,7 +100,17 @@
       </dependency>
       <dependency>
         <groupId>org.granary</groupId>
+        <artifactId>client-core</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.granary</groupId>
         <artifactId>client</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.granary</groupId>
+        <artifactId>files</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
@@ -280,6 +312,8 @@
             <configuration>
               <compileSourceRoots>
                 <root>${project.build.testSourceDirectory}</root>
+                <root>${project.basedir}/src/samples/java</root>
+                <root>${borrowed.samples}</root>
                 <root>${maven.multiModuleProjectDirectory}/testing/testkit</root>
               </compileSourceRoots>
             </configuration>

@@ -20,7 +20,7 @@
     </dependency>
     <dependency>
       <groupId>org.granary</groupId>
-      <artifactId>member</artifactId>
+      <artifactId>files</artifactId>
     </dependency>
     <dependency>
       <groupId>com.prowidesoftware</groupId>

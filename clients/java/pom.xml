@@ -10,24 +10,17 @@
     <relativePath>../../pom.xml</relativePath>
   </parent>
 
-  <artifactId>client</artifactId>
-  <description>The verifying Java client.</description>
+  <artifactId>client-core</artifactId>
+  <description>The plain Java client: it submits, reads and verifies.</description>
 
   <dependencies>
     <dependency>
       <groupId>org.granary</groupId>
-      <artifactId>protocol</artifactId>
+      <artifactId>peer</artifactId>
     </dependency>
     <dependency>
       <groupId>org.granary</groupId>
       <artifactId>runtime</artifactId>
-    </dependency>
-    <!-- An application that uses granary.client.keys adds this itself. -->
-    <dependency>
-      <groupId>org.rocksdb</groupId>
-      <artifactId>rocksdbjni</artifactId>
-      <classifier>${rocksdb.classifier}</classifier>
-      <scope>test</scope>
     </dependency>
   </dependencies>
 </project>

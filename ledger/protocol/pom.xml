@@ -11,20 +11,23 @@
   </parent>
 
   <artifactId>protocol</artifactId>
-  <description>What all may know: genesis, transactions, certificates and their checks, crypto, erasure code.</description>
+  <description>The formats that all parties share, and their checks: genesis, transactions, certificates, proofs and messages.</description>
+
+  <properties>
+    <borrowed.samples>${maven.multiModuleProjectDirectory}/ledger/crypto/src/samples/java</borrowed.samples>
+  </properties>
 
   <dependencies>
-    <!-- Without it, signatures use Bouncy Castle, with the same verdicts. -->
+    <dependency>
+      <groupId>org.granary</groupId>
+      <artifactId>crypto</artifactId>
+    </dependency>
+    <!-- So that the tests sign as quickly as a node does. -->
     <dependency>
       <groupId>software.amazon.cryptools</groupId>
       <artifactId>AmazonCorrettoCryptoProvider</artifactId>
       <classifier>linux-x86_64</classifier>
-      <optional>true</optional>
-    </dependency>
-    <dependency>
-      <groupId>org.bouncycastle</groupId>
-      <artifactId>bcprov-jdk18on</artifactId>
-      <version>${bouncycastle.version}</version>
+      <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>com.google.protobuf</groupId>

@@ -16,7 +16,7 @@
   <dependencies>
     <dependency>
       <groupId>org.granary</groupId>
-      <artifactId>protocol</artifactId>
+      <artifactId>history</artifactId>
     </dependency>
     <dependency>
       <groupId>io.netty</groupId>

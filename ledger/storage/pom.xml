@@ -16,7 +16,7 @@
   <dependencies>
     <dependency>
       <groupId>org.granary</groupId>
-      <artifactId>protocol</artifactId>
+      <artifactId>history</artifactId>
     </dependency>
     <dependency>
       <groupId>org.granary</groupId>
@@ -42,10 +42,13 @@
                     <exclude>org.granary</exclude>
                   </excludes>
                   <includes>
+                    <include>org.granary:crypto</include>
                     <include>org.granary:protocol</include>
+                    <include>org.granary:peer</include>
+                    <include>org.granary:history</include>
                     <include>org.granary:*:*:jar:test</include>
                   </includes>
-                  <message>A layer may know the protocol only: never another layer, nor the runtime.</message>
+                  <message>A layer may know only the shared modules: never another layer, nor the runtime.</message>
                 </bannedDependencies>
               </rules>
             </configuration>

@@ -17,7 +17,7 @@ import java.util.stream.Stream;
 final class Catalogue {
     /** Their tests compute, in simulated time, on one thread. Those of any other module have limits in real time. */
     private static final Set<String> SIMULATED =
-            Set.of("protocol", "storage", "ordering", "execution", "simulator", "testbed");
+            Set.of("crypto", "protocol", "peer", "history", "storage", "ordering", "execution", "simulator", "testbed");
 
     /** Nearly every test of a whole ledger is slow, be it real or simulated. The quick run has only these. */
     private static final Set<String> QUICK_LEDGER_TESTS =

@@ -39,14 +39,8 @@
       <artifactId>custody</artifactId>
     </dependency>
     <dependency>
-      <groupId>org.tomlj</groupId>
-      <artifactId>tomlj</artifactId>
-      <version>2.2.0</version>
-    </dependency>
-    <dependency>
-      <groupId>org.apache.commons</groupId>
-      <artifactId>commons-csv</artifactId>
-      <version>1.14.1</version>
+      <groupId>org.granary</groupId>
+      <artifactId>files</artifactId>
     </dependency>
 
     <!-- Optional in the runtime, so that a client does without them. -->

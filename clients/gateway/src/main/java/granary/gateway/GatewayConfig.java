@@ -1,10 +1,10 @@
 package granary.gateway;
 
 import granary.backoffice.iso20022.IbanTable;
+import granary.files.settings.HostAndPort;
+import granary.files.settings.TomlSettings;
 import granary.gateway.access.Permission;
 import granary.gateway.access.TokenStore;
-import granary.member.node.HostAndPort;
-import granary.member.node.TomlSettings;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.membership.Address;
 import granary.runtime.DirectorySource;

@@ -3,7 +3,7 @@ package granary.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import granary.member.node.HostAndPort;
+import granary.files.settings.HostAndPort;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.net.URI;

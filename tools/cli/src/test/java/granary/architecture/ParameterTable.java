@@ -53,7 +53,11 @@ record ParameterTable(String title, String module, String subpackages) {
 
     /** Returns the path from the repository's root. */
     private Path path(Class<?> type) {
-        String folder = module.equals("client") ? "clients/java" : "ledger/" + module;
+        String folder = switch (module) {
+            case "client" -> "clients/java";
+            case "protocol" -> "ledger/peer";
+            default -> "ledger/" + module;
+        };
         return Path.of(folder, "src/main/java", type.getName().replace('.', '/') + ".java");
     }
 

@@ -3,7 +3,7 @@ package granary.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import granary.cli.terminal.ExitCode;
-import granary.member.node.HostAndPort;
+import granary.files.settings.HostAndPort;
 import granary.testkit.Slow;
 import java.io.IOException;
 import java.net.InetAddress;

@@ -1,7 +1,7 @@
 package granary.localnet;
 
+import granary.files.settings.HostAndPort;
 import granary.member.charter.NodeMove;
-import granary.member.node.HostAndPort;
 import granary.member.node.NodeConfig;
 import granary.protocol.charter.SignedAddress;
 import granary.protocol.crypto.PublicKey;

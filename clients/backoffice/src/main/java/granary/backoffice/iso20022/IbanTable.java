@@ -1,9 +1,9 @@
 package granary.backoffice.iso20022;
 
 import granary.client.trade.SafeText;
-import granary.member.csv.BadRows;
-import granary.member.csv.CsvRow;
-import granary.member.csv.CsvTable;
+import granary.files.csv.BadRows;
+import granary.files.csv.CsvRow;
+import granary.files.csv.CsvTable;
 import granary.protocol.codec.MalformedException;
 import granary.runtime.SetupException;
 import java.nio.file.Files;

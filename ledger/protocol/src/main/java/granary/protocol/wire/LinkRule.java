@@ -14,13 +14,14 @@ import granary.protocol.message.Message;
 import granary.protocol.message.OperatorMessage;
 import granary.protocol.message.OrderingMessage;
 import granary.protocol.message.StorageMessage;
-import granary.protocol.port.Network;
 
 /**
  * What one peer may send another, by their layers, their roles and their epochs. Real links and simulated ones apply it alike.
  * Two honest ends may see each other's roles differently for a while, so only a wrong {@link #direction} is anybody's fault.
  */
 public record LinkRule(Peer from, Peer to) {
+    public static final int MAX_FRAME_BYTES = 4 << 20;
+
     /** This is room for a certificate that the largest committee has signed. */
     private static final int CERTIFICATE_FRAME_BYTES = 64 << 10;
 
@@ -36,9 +37,9 @@ public record LinkRule(Peer from, Peer to) {
     /** Ordering moves only certificates, so an orderer takes large frames only from those who keep the chain. */
     public int maxFrameBytes() {
         return switch (Direction.End.of(from)) {
-            case ORDERER, EXECUTOR -> Network.MAX_MESSAGE_BYTES;
+            case ORDERER, EXECUTOR -> MAX_FRAME_BYTES;
             case MEMBER, HOLDER ->
-                Direction.End.of(to) == Direction.End.ORDERER ? CERTIFICATE_FRAME_BYTES : Network.MAX_MESSAGE_BYTES;
+                Direction.End.of(to) == Direction.End.ORDERER ? CERTIFICATE_FRAME_BYTES : MAX_FRAME_BYTES;
             case OUTSIDER -> MembershipMessage.DirectoryPage.MAX_BYTES;
         };
     }

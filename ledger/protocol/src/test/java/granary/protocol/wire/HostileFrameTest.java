@@ -16,7 +16,6 @@ import granary.protocol.genesis.Committee;
 import granary.protocol.message.ClientMessage;
 import granary.protocol.message.ClientMessage.BlockResults;
 import granary.protocol.message.ExecutionMessage.Progress;
-import granary.protocol.port.Network;
 import granary.protocol.wire.generated.ClientProto.Client;
 import granary.protocol.wire.generated.EnvelopeProto.Envelope;
 import java.io.ByteArrayOutputStream;
@@ -34,7 +33,7 @@ class HostileFrameTest {
     void halfAMillionUnknownFields() throws IOException {
         var frame = new ByteArrayOutputStream();
         var out = CodedOutputStream.newInstance(frame);
-        for (int field = 100; out.getTotalBytesWritten() < Network.MAX_MESSAGE_BYTES - 100; field++) {
+        for (int field = 100; out.getTotalBytesWritten() < LinkRule.MAX_FRAME_BYTES - 100; field++) {
             out.writeBool(field, true);
         }
         out.flush();
@@ -47,7 +46,7 @@ class HostileFrameTest {
         var frame = new ByteArrayOutputStream();
         var out = CodedOutputStream.newInstance(frame);
         out.writeTag(99, WireFormat.WIRETYPE_START_GROUP);
-        for (int field = 100; out.getTotalBytesWritten() < Network.MAX_MESSAGE_BYTES - 100; field++) {
+        for (int field = 100; out.getTotalBytesWritten() < LinkRule.MAX_FRAME_BYTES - 100; field++) {
             out.writeBool(field, true);
         }
         out.writeTag(99, WireFormat.WIRETYPE_END_GROUP);
@@ -105,12 +104,12 @@ class HostileFrameTest {
     }
 
     private static void assertRefusedCheaply(byte[] frame) {
-        assertThat(frame.length).isLessThanOrEqualTo(Network.MAX_MESSAGE_BYTES);
+        assertThat(frame.length).isLessThanOrEqualTo(LinkRule.MAX_FRAME_BYTES);
         Wire.decode(Wire.encode(new Progress(1)));
         long before = THREADS.getCurrentThreadAllocatedBytes();
 
         assertThatThrownBy(() -> Wire.decode(frame)).isInstanceOf(MalformedException.class);
 
-        assertThat(THREADS.getCurrentThreadAllocatedBytes() - before).isLessThan(4L * Network.MAX_MESSAGE_BYTES);
+        assertThat(THREADS.getCurrentThreadAllocatedBytes() - before).isLessThan(4L * LinkRule.MAX_FRAME_BYTES);
     }
 }

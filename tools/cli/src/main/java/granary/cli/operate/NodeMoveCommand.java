@@ -2,8 +2,8 @@ package granary.cli.operate;
 
 import granary.cli.terminal.BaseCommand;
 import granary.cli.terminal.ExitCode;
+import granary.files.settings.HostAndPort;
 import granary.member.charter.NodeMove;
-import granary.member.node.HostAndPort;
 import granary.member.node.NodeConfig;
 import granary.protocol.membership.Directory;
 import granary.protocol.port.NodeIdentity;

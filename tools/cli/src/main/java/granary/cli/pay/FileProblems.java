@@ -1,6 +1,6 @@
 package granary.cli.pay;
 
-import granary.member.csv.RowErrors;
+import granary.files.csv.RowErrors;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

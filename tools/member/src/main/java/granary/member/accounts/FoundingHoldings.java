@@ -1,7 +1,7 @@
 package granary.member.accounts;
 
 import granary.client.trade.TradeException;
-import granary.member.csv.BadRows;
+import granary.files.csv.BadRows;
 import granary.protocol.codec.Encodable;
 import granary.protocol.codec.LayoutWriter;
 import granary.protocol.codec.MalformedException;

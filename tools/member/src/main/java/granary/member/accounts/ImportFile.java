@@ -5,7 +5,7 @@ import granary.client.GranaryClient;
 import granary.client.answer.RecordReading;
 import granary.client.sign.Wallet;
 import granary.client.trade.ProofBundle;
-import granary.member.csv.BadRows;
+import granary.files.csv.BadRows;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.genesis.AccountNumbering;
 import granary.protocol.genesis.Member;

@@ -1,9 +1,9 @@
 package granary.member.accounts;
 
 import granary.client.trade.SafeText;
-import granary.member.csv.BadRows;
-import granary.member.csv.CsvRow;
-import granary.member.csv.CsvTable;
+import granary.files.csv.BadRows;
+import granary.files.csv.CsvRow;
+import granary.files.csv.CsvTable;
 import granary.protocol.codec.Encodable;
 import granary.protocol.codec.LayoutWriter;
 import granary.protocol.codec.MalformedException;

@@ -1,9 +1,9 @@
 package granary.member.ceremony;
 
 import granary.client.trade.Amounts;
+import granary.files.settings.HostAndPort;
 import granary.member.accounts.FoundingHoldings;
 import granary.member.accounts.ListedAsset;
-import granary.member.node.HostAndPort;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.crypto.PublicKey;
 import granary.protocol.genesis.Capacity;

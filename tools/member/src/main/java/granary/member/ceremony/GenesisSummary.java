@@ -3,7 +3,7 @@ package granary.member.ceremony;
 import granary.client.trade.Amounts;
 import granary.client.trade.OperationDescriptions;
 import granary.execution.HeapRequirement;
-import granary.member.node.HostAndPort;
+import granary.files.settings.HostAndPort;
 import granary.protocol.genesis.Capacity;
 import granary.protocol.genesis.Committee;
 import granary.protocol.genesis.Genesis;

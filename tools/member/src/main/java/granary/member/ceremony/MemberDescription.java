@@ -1,7 +1,7 @@
 package granary.member.ceremony;
 
+import granary.files.settings.HostAndPort;
 import granary.member.accounts.FoundingHoldings;
-import granary.member.node.HostAndPort;
 import granary.protocol.codec.Encodable;
 import granary.protocol.codec.LayoutWriter;
 import granary.protocol.codec.MalformedException;

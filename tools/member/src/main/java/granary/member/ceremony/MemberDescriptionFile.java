@@ -2,10 +2,10 @@ package granary.member.ceremony;
 
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
+import granary.files.settings.HostAndPort;
 import granary.member.accounts.FoundingHoldings;
 import granary.member.accounts.ListedAccount;
 import granary.member.accounts.ListedAsset;
-import granary.member.node.HostAndPort;
 import granary.protocol.codec.LayoutReader;
 import granary.protocol.codec.LayoutWriter;
 import granary.protocol.codec.MalformedException;

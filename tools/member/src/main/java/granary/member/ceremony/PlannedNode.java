@@ -1,6 +1,6 @@
 package granary.member.ceremony;
 
-import granary.member.node.HostAndPort;
+import granary.files.settings.HostAndPort;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.genesis.Layer;
 import java.util.stream.Stream;

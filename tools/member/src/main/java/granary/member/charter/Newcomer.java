@@ -1,8 +1,8 @@
 package granary.member.charter;
 
 import granary.client.trade.SafeText;
+import granary.files.settings.HostAndPort;
 import granary.member.ceremony.PublicFiles;
-import granary.member.node.HostAndPort;
 import granary.protocol.charter.SignedAddress;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.crypto.Ed25519;

@@ -1,6 +1,6 @@
 package granary.member.charter;
 
-import granary.member.node.HostAndPort;
+import granary.files.settings.HostAndPort;
 import granary.protocol.charter.SignedAddress;
 import granary.protocol.crypto.Signer;
 import granary.protocol.membership.Directory;

@@ -1,6 +1,8 @@
 package granary.member.node;
 
 import granary.execution.index.IndexMode;
+import granary.files.settings.HostAndPort;
+import granary.files.settings.TomlSettings;
 import granary.protocol.genesis.GenesisFile;
 import granary.runtime.NodeFiles;
 import granary.runtime.SetupException;

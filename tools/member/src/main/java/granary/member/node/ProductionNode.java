@@ -3,6 +3,7 @@ package granary.member.node;
 import granary.execution.ExecutionNode;
 import granary.execution.ExecutionTuning;
 import granary.execution.HeapRequirement;
+import granary.files.settings.HostAndPort;
 import granary.ordering.OrderingNode;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.genesis.OtherProtocolException;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import granary.execution.HeapRequirement;
 import granary.execution.index.IndexMode;
+import granary.files.settings.HostAndPort;
 import granary.protocol.charter.Amendment;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.crypto.Ed25519;
