@@ -20,6 +20,7 @@ import granary.ordering.view.DeadlineTimer;
 import granary.ordering.view.DelayProbe;
 import granary.ordering.view.ViewDeadline;
 import granary.ordering.view.ViewState;
+import granary.ordering.vote.CollectedVotes;
 import granary.ordering.vote.LatestVotes;
 import granary.ordering.vote.RollbackCheck;
 import granary.ordering.vote.SignatureCheckQueue;
@@ -56,8 +57,6 @@ import granary.protocol.port.Disk;
 import granary.protocol.port.Host;
 import granary.protocol.port.NodeIdentity;
 import granary.protocol.verify.Fault;
-import granary.protocol.verify.OrderingVerifier;
-import granary.protocol.verify.Rejected;
 import granary.protocol.verify.Verified;
 import granary.protocol.verify.Verifier;
 import java.util.LinkedHashSet;
@@ -95,6 +94,7 @@ public final class Simplex {
     private final BlockSync blockSync;
     private final ParentRelay relay;
     private final NotarizationAnnouncer announcer;
+    private final CollectedVotes collected;
     private final VoteBroadcaster broadcaster;
     private final Voter voter;
     private final RollbackCheck rollbackCheck;
@@ -145,7 +145,9 @@ public final class Simplex {
         blockSync = new BlockSync(identity, host, timer, tree, backfill, this::adopt, this::step);
         relay = new ParentRelay(identity, host, timer, deadline, activeViews, tree, voteCollector);
         announcer = new NotarizationAnnouncer(identity, host, timer, deadline, tree);
-        broadcaster = new VoteBroadcaster(identity, host.network(), voteSigner, tree, activeViews, this::onOwnVote);
+        collected = new CollectedVotes(identity, host, tree, activeViews, server);
+        broadcaster = new VoteBroadcaster(
+                identity, host.network(), voteSigner, tree, activeViews, collected, this::onOwnVote);
         voter = new Voter(
                 identity.self(),
                 timer,
@@ -157,6 +159,7 @@ public final class Simplex {
                 probe,
                 backfill,
                 broadcaster,
+                collected,
                 builder);
         rollbackCheck = new RollbackCheck(identity, host, voteSigner, certificates, this::adopt, this::step);
         readiness = new OrderingReadiness(
@@ -222,7 +225,8 @@ public final class Simplex {
         switch (message) {
             case Proposed proposal -> onProposal(sender, proposal);
             case Cast(var vote) -> onCast(sender, vote);
-            case Certified(var certificate) -> onCertified(sender, certificate);
+            case Certified(var certificate) ->
+                voteCollector.check(sender, certificate, verified -> onShown(sender, verified));
             case BlockBody(var block) -> onBlockBody(sender, block);
             case History(var segment) -> blockSync.onHistory(sender, segment);
             case CertificatesRequest request -> backfillServer.onCertificatesRequest(sender, request);
@@ -312,7 +316,9 @@ public final class Simplex {
         latestVotes.note(signed);
         boolean counted = voteCollector.add(signed);
         if (counted && vote.choice() == Choice.NOTARIZE) {
-            exposeSecondProposal(sender, vote);
+            broadcaster.exposeSecondProposal(sender, vote);
+        } else if (counted && vote.choice() == Choice.NULLIFY) {
+            collected.onVoteToNullify(sender, vote.view());
         }
         ViewState viewState = activeViews.current();
         boolean isAhead =
@@ -326,43 +332,6 @@ public final class Simplex {
         }
     }
 
-    /**
-     * A peer that votes for another block was sent another proposal. Sending it the leader's vote for this node's
-     * proposal gives it both halves of the evidence of equivocation.
-     */
-    private void exposeSecondProposal(NodeId peer, Vote vote) {
-        activeViews
-                .near(vote.view())
-                .filter(viewState -> !viewState.leader.equals(peer))
-                .map(viewState -> viewState.proposal)
-                .filter(ours -> ours.vote().statement().conflictsWith(vote))
-                .ifPresent(ours -> host.network().send(peer, new Cast(ours.vote())));
-    }
-
-    private void onCertified(NodeId sender, VoteCertificate certificate) {
-        if (certificate.voters().count() > identity.epoch().ordering().size()) {
-            host.monitor().blame(sender, Fault.UNKNOWN_SIGNER);
-            return;
-        }
-        OrderingVerifier verifier = identity.verifier().ordering();
-        checks.submit(
-                sender,
-                new SignatureCheckQueue.Check<>(
-                        certificate.vote(),
-                        () -> certificates.lacks(certificate.vote()),
-                        () -> verifier.certificate(certificate),
-                        verdict -> {
-                            switch (verdict) {
-                                case Verified<VoteCertificate> verified -> {
-                                    LatestVotes.in(certificate).forEach(vote -> voteCollector.compare(sender, vote));
-                                    adopt(verified);
-                                }
-                                case Rejected<VoteCertificate>(Fault fault) ->
-                                    host.monitor().blame(sender, fault);
-                            }
-                        }));
-    }
-
     /** The requested digest came from a certificate, or from a block under one, so the block needs no other check. */
     private void onBlockBody(NodeId sender, Block block) {
         if (backfill.isRequesting(new BlockRequest(block.digest()))) {
@@ -373,7 +342,20 @@ public final class Simplex {
         }
     }
 
+    private void onShown(NodeId sender, Verified<VoteCertificate> verified) {
+        if (collected.isActive() && sender.equals(activeViews.current().leader)) {
+            adoptAndShowLeader(verified);
+        } else {
+            adopt(verified);
+        }
+    }
+
     private void onGathered(Verified<VoteCertificate> verified) {
+        collected.onGathered(verified.value());
+        adoptAndShowLeader(verified);
+    }
+
+    private void adoptAndShowLeader(Verified<VoteCertificate> verified) {
         boolean opensView = verified.value().view() >= certificates.currentView();
         adopt(verified);
         if (opensView) {
@@ -384,6 +366,9 @@ public final class Simplex {
     private void adopt(Verified<VoteCertificate> verified) {
         Vote vote = verified.value().vote();
         if (certificates.lacks(vote)) {
+            if (vote.choice() == Choice.NULLIFY) {
+                activeViews.near(vote.view()).ifPresent(collected::onNullified);
+            }
             if (vote.view() == certificates.currentView()) {
                 failureDetector.onEnded(activeViews.current(), vote);
                 voter.onViewEnded(vote);
@@ -411,7 +396,8 @@ public final class Simplex {
         ViewState viewState = activeViews.current();
         if (viewState.view > enteredView) {
             enteredView = viewState.view;
-            voterActivity.enter(viewState.view, host.clock().steadyMillis());
+            boolean allWereHeard = !collected.isActive() || certificates.isNullified(viewState.view - 1);
+            voterActivity.enter(viewState, allWereHeard, host.clock().steadyMillis());
             activeViews.prune();
             demand.onNewView();
             voteCollector.prune();

@@ -9,6 +9,7 @@ import granary.ordering.sync.BackfillClient;
 import granary.ordering.view.DeadlineTimer;
 import granary.ordering.view.DelayProbe;
 import granary.ordering.view.ViewState;
+import granary.ordering.vote.CollectedVotes;
 import granary.ordering.vote.VoteBroadcaster;
 import granary.ordering.vote.VoteSigner;
 import granary.protocol.chain.Block;
@@ -45,6 +46,7 @@ final class Voter {
     private final DelayProbe probe;
     private final BackfillClient backfill;
     private final VoteBroadcaster broadcaster;
+    private final CollectedVotes collected;
     private final BlockBuilder builder;
 
     /** The view that was current on disk when this incarnation started. */
@@ -61,6 +63,7 @@ final class Voter {
             DelayProbe probe,
             BackfillClient backfill,
             VoteBroadcaster broadcaster,
+            CollectedVotes collected,
             BlockBuilder builder) {
         this.self = self;
         this.timer = timer;
@@ -72,6 +75,7 @@ final class Voter {
         this.probe = probe;
         this.backfill = backfill;
         this.broadcaster = broadcaster;
+        this.collected = collected;
         this.builder = builder;
         startView = tree.certificates().currentView();
     }
@@ -98,6 +102,7 @@ final class Voter {
                 notarizeIfValid(viewState);
             }
             nullifyIfLeaderFailed(viewState, tip);
+            stopCollectingIfLate(viewState);
             resendIfStuck(viewState);
         }
     }
@@ -229,7 +234,15 @@ final class Voter {
     private void nullifyIfLeaderFailed(ViewState viewState, Ancestry tip) {
         Vote nullify = Vote.toNullify(viewState.view);
         if (voteSigner.allows(nullify) && failureDetector.givesUpOn(viewState, tip)) {
+            collected.giveUpOn(viewState);
             castIn(viewState, nullify);
+        }
+    }
+
+    /** Votes that go to all then still arrive before the deadline, whatever the leader does with those that it has. */
+    private void stopCollectingIfLate(ViewState viewState) {
+        if (!viewState.votesGoToAll && viewState.proposal != null && failureDetector.hasOneDelayLeft(viewState)) {
+            collected.giveUpOn(viewState);
         }
     }
 
@@ -249,7 +262,9 @@ final class Voter {
     }
 
     private void castIn(ViewState viewState, Vote vote) {
-        viewState.earlyVoteResendMillis = timer.nowMillis() + failureDetector.timeoutMillis();
+        if (!collected.mayCollect(viewState)) {
+            viewState.earlyVoteResendMillis = timer.nowMillis() + failureDetector.timeoutMillis();
+        }
         cast(vote);
     }
 

@@ -1,24 +1,26 @@
 package granary.ordering.consensus;
 
+import granary.ordering.view.ViewState;
 import granary.protocol.genesis.Committee;
 import granary.protocol.genesis.NodeId;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 
 /**
- * Tracks the last view in which each orderer voted, to detect absent leaders. Every vote goes to all, and a quorum
- * votes in every view, so at most f orderers can have missed one.
+ * Tracks the last view in which each orderer voted, to detect absent leaders. Where votes are collected, all hear only
+ * the next leader's. A quorum votes in every view, so at most f orderers can have missed one that was nullified.
  */
 final class VoterActivity {
     /** The views whose end times are remembered, to tell since when an orderer has been silent. */
     private static final int KEPT_VIEWS = 64;
 
+    /** A view's end, in steady time, and whose votes in it went to all. */
+    private record End(long millis, boolean allWereHeard, NodeId nextLeader) {}
+
     private final long[] lastViews;
 
-    /** When each recent view ended, in steady time. */
-    private final NavigableMap<Long, Long> endedMillis = new TreeMap<>();
+    private final NavigableMap<Long, End> ends = new TreeMap<>();
 
     private long currentView;
 
@@ -26,14 +28,14 @@ final class VoterActivity {
         lastViews = new long[orderers.size()];
     }
 
-    void enter(long view, long nowMillis) {
+    void enter(ViewState entered, boolean allWereHeard, long nowMillis) {
         if (currentView > 0) {
-            endedMillis.put(view - 1, nowMillis);
+            ends.put(entered.view - 1, new End(nowMillis, allWereHeard, entered.leader));
         }
-        if (endedMillis.size() > KEPT_VIEWS) {
-            endedMillis.pollFirstEntry();
+        if (ends.size() > KEPT_VIEWS) {
+            ends.pollFirstEntry();
         }
-        currentView = view;
+        currentView = entered.view;
     }
 
     /** A vote for a view far ahead counts only as a vote in the next view. */
@@ -45,9 +47,13 @@ final class VoterActivity {
         return lastViews[node.index()];
     }
 
-    /** Returns when the first view after the node's last vote ended, if one has. */
+    /** Returns when the first view ended in which the node should have been heard and was not, if one has. */
     OptionalLong absentSince(NodeId node) {
-        Map.Entry<Long, Long> entry = endedMillis.higherEntry(lastViews[node.index()]);
-        return entry == null ? OptionalLong.empty() : OptionalLong.of(entry.getValue());
+        for (End end : ends.tailMap(lastViews[node.index()], false).values()) {
+            if (end.allWereHeard() || end.nextLeader().equals(node)) {
+                return OptionalLong.of(end.millis());
+            }
+        }
+        return OptionalLong.empty();
     }
 }

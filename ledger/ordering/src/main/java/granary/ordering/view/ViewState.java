@@ -40,6 +40,9 @@ public final class ViewState {
     /** When this node is to send its latest vote a second time, unless the view has ended. */
     public long earlyVoteResendMillis = NEVER;
 
+    /** Whether the view has been late or has failed, so that its leader no longer collects the votes. */
+    public boolean votesGoToAll;
+
     /** When this node is next to resend its votes and certificates, if the view is still stuck. */
     public long stuckViewResendMillis = NEVER;
 

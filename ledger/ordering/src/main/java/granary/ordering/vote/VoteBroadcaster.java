@@ -22,7 +22,7 @@ import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
-/** Broadcasts votes that are already on disk, to every peer and to this node's own vote collector. It cannot sign. */
+/** Sends votes that are already on disk to the peers that need them, and to this node's own count. It cannot sign. */
 public final class VoteBroadcaster {
     /** The earlier views whose votes a stuck orderer sends again. */
     private static final int RESENT_VIEWS = 3;
@@ -31,6 +31,7 @@ public final class VoteBroadcaster {
     private final VoteSigner voteSigner;
     private final BlockTree tree;
     private final ActiveViews activeViews;
+    private final CollectedVotes collected;
     private final NodeId self;
     private final List<NodeId> peers;
     private final Consumer<OrderingMessage> toSelf;
@@ -41,11 +42,13 @@ public final class VoteBroadcaster {
             VoteSigner voteSigner,
             BlockTree tree,
             ActiveViews activeViews,
+            CollectedVotes collected,
             Consumer<OrderingMessage> toSelf) {
         this.network = network;
         this.voteSigner = voteSigner;
         this.tree = tree;
         this.activeViews = activeViews;
+        this.collected = collected;
         this.toSelf = toSelf;
         self = identity.self();
         peers = identity.epoch().ordering().nodesExcept(self);
@@ -53,8 +56,26 @@ public final class VoteBroadcaster {
 
     public void release(Signed<Vote> vote) {
         OrderingMessage message = messageFor(vote);
-        network.sendToAll(peers, message);
+        activeViews
+                .near(vote.statement().view())
+                .filter(viewState -> message instanceof Cast
+                        && vote.statement().choice() != Choice.NULLIFY
+                        && collected.mayCollect(viewState))
+                .ifPresentOrElse(viewState -> collected.send(viewState, vote), () -> network.sendToAll(peers, message));
         toSelf.accept(message);
+    }
+
+    /**
+     * A peer that votes for another block was sent another proposal. Sending it the leader's vote for this node's
+     * proposal gives it both halves of the evidence of equivocation.
+     */
+    public void exposeSecondProposal(NodeId peer, Vote vote) {
+        activeViews
+                .near(vote.view())
+                .filter(viewState -> !viewState.leader.equals(peer))
+                .map(viewState -> viewState.proposal)
+                .filter(ours -> ours.vote().statement().conflictsWith(vote))
+                .ifPresent(ours -> network.send(peer, new Cast(ours.vote())));
     }
 
     /**

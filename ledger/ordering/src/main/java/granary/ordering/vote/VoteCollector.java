@@ -105,6 +105,30 @@ public final class VoteCollector {
         return true;
     }
 
+    /** Checks a certificate that a peer has sent, unless this node has one like it. */
+    public void check(NodeId sender, VoteCertificate certificate, Consumer<Verified<VoteCertificate>> valid) {
+        if (certificate.voters().count() > verifier.epoch().ordering().size()) {
+            host.monitor().blame(sender, Fault.UNKNOWN_SIGNER);
+            return;
+        }
+        checks.submit(
+                sender,
+                new SignatureCheckQueue.Check<>(
+                        certificate.vote(),
+                        () -> certificates.lacks(certificate.vote()),
+                        () -> verifier.ordering().certificate(certificate),
+                        verdict -> {
+                            switch (verdict) {
+                                case Verified<VoteCertificate> verified -> {
+                                    LatestVotes.in(certificate).forEach(vote -> compare(sender, vote));
+                                    valid.accept(verified);
+                                }
+                                case Rejected<VoteCertificate>(Fault fault) ->
+                                    host.monitor().blame(sender, fault);
+                            }
+                        }));
+    }
+
     /** Checks a vote that came by any route for equivocation. A node leaves it to its peers to accuse it. */
     public void compare(NodeId witness, Signed<Vote> vote) {
         Ballots ballots = byView.get(vote.statement().view());

@@ -39,6 +39,9 @@ final class BlockSources {
     /** The nodes that have sent junk lately. {@link #askAlso} passes over them. */
     private final Set<NodeId> rejected = new HashSet<>();
 
+    /** The servers that have sent blocks unasked, which have not proved true yet. */
+    private final Set<NodeId> offering = new HashSet<>();
+
     private final BlockRequestPacer serversPacer;
 
     /** The nodes of another layer have their own, so that silent servers cannot take all the turns. */
@@ -126,6 +129,16 @@ final class BlockSources {
         return asked.remove(node);
     }
 
+    /** A leader that has collected a finalization has it first, and sends it unasked. Each server may have one such offer. */
+    boolean mayOffer(NodeId node) {
+        return node.layer() == layer() && offering.add(node);
+    }
+
+    /** Returns whether the node's blocks had come unasked. They then earn it no place among the sources. */
+    boolean onOfferProven(NodeId node) {
+        return offering.remove(node);
+    }
+
     /** Puts a source that has served first, and keeps at most so many. */
     void prefer(NodeId node, int kept) {
         sources.remove(node);
@@ -147,6 +160,7 @@ final class BlockSources {
     }
 
     void forgetRejections() {
+        offering.clear();
         rejected.clear();
     }
 

@@ -234,7 +234,8 @@ public final class ChainFollower {
     public void receive(NodeId sender, ChainMessage message) {
         if (message instanceof Blocks(ChainSegment segment)) {
             sources.timeAnswer(sender, segment);
-            if (checker.isNews(segment) && sources.answered(sender)) {
+            if (checker.isNews(segment)
+                    && (sources.answered(sender) || (pace == Pace.LIVE && sources.mayOffer(sender)))) {
                 checker.offer(sender, segment);
             }
         } else if (sender.layer() != sources.layer()) {
@@ -268,7 +269,7 @@ public final class ChainFollower {
         if (((stale || !verified.value().bridge().isEmpty()) && isTooShort(verified.value()))
                 || sources.isSlow(orderer)) {
             sources.drop(orderer);
-        } else if (orderer.layer() == sources.layer()) {
+        } else if (!sources.onOfferProven(orderer) && orderer.layer() == sources.layer()) {
             sources.prefer(orderer, pace.sources);
         }
         boolean behind = stale || isBehind();

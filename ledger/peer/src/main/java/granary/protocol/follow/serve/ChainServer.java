@@ -90,6 +90,11 @@ public final class ChainServer {
         park(peer, new Request(Math.max(1, request.fromHeight()), Long.MAX_VALUE, Kind.BLOCKS));
     }
 
+    /** Sends a follower the next blocks that become final, unless it has asked for some. */
+    public void offerNextBlocks(Peer peer) {
+        parked.putIfAbsent(new Slot(peer, false), new Request(chain.head().height() + 1, Long.MAX_VALUE, Kind.BLOCKS));
+    }
+
     public void onHistoryRequest(Peer peer, HistoryRequest request) {
         parkIfWritten(
                 peer, request.fromHeight(), Math.min(request.throughHeight(), chain.writtenHeight()), Kind.HISTORY);

@@ -1,0 +1,152 @@
+package granary.ordering.vote;
+
+import java.util.Arrays;
+import granary.ordering.chain.BlockTree;
+import granary.ordering.chain.CertificateStore;
+import granary.ordering.view.ActiveViews;
+import granary.ordering.view.ViewState;
+import granary.protocol.chain.Block;
+import granary.protocol.chain.Vote;
+import granary.protocol.chain.Vote.Choice;
+import granary.protocol.chain.VoteCertificate;
+import granary.protocol.follow.serve.ChainServer;
+import granary.protocol.genesis.Epoch;
+import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.ProtocolVersions;
+import granary.protocol.genesis.Signed;
+import granary.protocol.message.OrderingMessage.Cast;
+import granary.protocol.message.OrderingMessage.Certified;
+import granary.protocol.message.OrderingMessage.Proposal;
+import granary.protocol.port.Host;
+import granary.protocol.port.NodeIdentity;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Lets a view's leader collect its votes and send everybody the certificates, which takes a tenth of the messages. The next
+ * leader gets the votes too, since it must know who has the block. Votes are collected only while views succeed, and whatever
+ * goes wrong sends them to all. See journal/collected-votes.md.
+ */
+public final class CollectedVotes {
+    /** Votes go to all once so many views in a row have ended without a finalization. */
+    private static final int MAX_OPEN_VIEWS = 2;
+
+    private final NodeId self;
+    private final Epoch epoch;
+    private final Host host;
+    private final CertificateStore certificates;
+    private final ActiveViews views;
+    private final ChainServer server;
+    private final List<NodeId> peers;
+
+    /** This node's votes of the near views that only the collectors have. */
+    private final List<Signed<Vote>> withheld = new ArrayList<>();
+
+    /** The last view that each peer gave up on, unless a quorum did. */
+    private final long[] leftOutViews;
+
+    public CollectedVotes(
+            NodeIdentity identity,
+            Host host,
+            BlockTree tree,
+            ActiveViews views,
+            ChainServer server) {
+        self = identity.self();
+        epoch = identity.epoch();
+        this.host = host;
+        certificates = tree.certificates();
+        this.views = views;
+        this.server = server;
+        peers = epoch.ordering().nodesExcept(self);
+        leftOutViews = new long[epoch.ordering().size()];
+        Arrays.fill(leftOutViews, Long.MIN_VALUE);
+    }
+
+    /** Orderers of earlier releases take a peer whose votes they do not hear for absent. */
+    public boolean isActive() {
+        return epoch.version() >= ProtocolVersions.THIRD;
+    }
+
+    /** Whether this node's next vote in the view may go to the collectors alone. The next leader shows all that it is alive. */
+    public boolean mayCollect(ViewState viewState) {
+        return isCollectable(viewState)
+                && !viewState.votesGoToAll
+                && certificates.finalizedView() >= viewState.view - MAX_OPEN_VIEWS
+                && !leaderAfter(viewState).equals(self);
+    }
+
+    /** An idle leader must know whether all have the last finalization, so the votes for an empty block go to all. */
+    private boolean isCollectable(ViewState viewState) {
+        return isActive()
+                && viewState.proposal instanceof Proposal(Block block, var _)
+                && !block.isEmpty()
+                && block.header().parentView() == viewState.view - 1;
+    }
+
+    /** A peer that was lately left out gets the vote too, so a run of Byzantine collectors can leave it behind only once. */
+    void send(ViewState viewState, Signed<Vote> vote) {
+        long oldestView = viewState.view - ActiveViews.WINDOW_VIEWS;
+        NodeId next = leaderAfter(viewState);
+        var audience = new ArrayList<NodeId>();
+        for (NodeId peer : peers) {
+            if (peer.equals(viewState.leader) || peer.equals(next) || leftOutViews[peer.index()] >= oldestView) {
+                audience.add(peer);
+            }
+        }
+        host.network().sendToAll(audience, new Cast(vote));
+        withheld.removeIf(earlier -> earlier.statement().view() < oldestView);
+        withheld.add(vote);
+        host.monitor().count("votes.collected", 1);
+    }
+
+    /** Sends all peers this view's votes and its parent's. Later leaders can then tell who holds the block that they build on. */
+    public void giveUpOn(ViewState viewState) {
+        viewState.votesGoToAll = true;
+        while (!withheld.isEmpty() && withheld.getLast().statement().view() >= viewState.view - 1) {
+            Signed<Vote> vote = withheld.removeLast();
+            if (vote.statement().choice() == Choice.NOTARIZE || certificates.lacks(vote.statement())) {
+                host.network().sendToAll(peers, new Cast(vote));
+            }
+        }
+    }
+
+    public void onNullified(ViewState viewState) {
+        giveUpOn(viewState);
+        Arrays.setAll(leftOutViews, peer -> leftOutViews[peer] == viewState.view ? Long.MIN_VALUE : leftOutViews[peer]);
+    }
+
+    /** A Byzantine collector can keep its certificates from some peers, who then see no vote that tells them to ask. */
+    public void onVoteToNullify(NodeId peer, long view) {
+        if (peer.equals(self) || certificates.isNullified(view)) {
+            return;
+        }
+        leftOutViews[peer.index()] = Math.max(leftOutViews[peer.index()], view);
+        List<Signed<Vote>> unseen =
+                withheld.stream().filter(vote -> vote.statement().view() == view).toList();
+        unseen.forEach(vote -> host.network().send(peer, new Cast(vote)));
+        if (!unseen.isEmpty() && view < certificates.currentView()) {
+            certificates.highest().forEach(certificate -> host.network().send(peer, new Certified(certificate)));
+        }
+    }
+
+    /**
+     * Passes on a certificate that this node has made in its own view. Executors get the final block unasked, so they do not
+     * wait for the orderers whom they follow to hear of it. This must come before the block is committed.
+     */
+    public void onGathered(VoteCertificate certificate) {
+        Choice choice = certificate.vote().choice();
+        if (choice != Choice.NULLIFY
+                && views.near(certificate.view())
+                        .filter(viewState -> viewState.leader.equals(self) && isCollectable(viewState))
+                        .isPresent()) {
+            host.network().sendToAll(peers, new Certified(certificate));
+            if (choice == Choice.FINALIZE) {
+                epoch.execution().nodes().forEach(server::offerNextBlocks);
+            }
+        }
+    }
+
+    private NodeId leaderAfter(ViewState viewState) {
+        return views.near(viewState.view + 1).orElse(viewState).leader;
+    }
+}
