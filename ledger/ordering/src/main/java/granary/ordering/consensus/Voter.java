@@ -262,7 +262,7 @@ final class Voter {
     }
 
     private void castIn(ViewState viewState, Vote vote) {
-        if (!collected.mayCollect(viewState)) {
+        if (!collected.mayCollect(viewState, vote.choice())) {
             viewState.earlyVoteResendMillis = timer.nowMillis() + failureDetector.timeoutMillis();
         }
         cast(vote);

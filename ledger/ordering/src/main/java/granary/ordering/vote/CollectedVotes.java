@@ -31,6 +31,9 @@ public final class CollectedVotes {
     /** Votes go to all once so many views in a row have ended without a finalization. */
     private static final int MAX_OPEN_VIEWS = 2;
 
+    /** Links count as short for so many laps after one of this node's blocks was notarized within two thirds of a delay bound. */
+    private static final int SHORT_LINK_LAPS = 16;
+
     private final NodeId self;
     private final Epoch epoch;
     private final Host host;
@@ -44,6 +47,8 @@ public final class CollectedVotes {
 
     /** The last view that each peer gave up on, unless a quorum did. */
     private final long[] leftOutViews;
+
+    private long shortLinksUntilView;
 
     public CollectedVotes(
             NodeIdentity identity,
@@ -67,12 +72,22 @@ public final class CollectedVotes {
         return epoch.version() >= ProtocolVersions.THIRD;
     }
 
-    /** Whether this node's next vote in the view may go to the collectors alone. The next leader shows all that it is alive. */
-    public boolean mayCollect(ViewState viewState) {
-        return isCollectable(viewState)
+    /** Whether this node's vote may go to the collectors alone. The next leader shows all that it is alive. */
+    public boolean mayCollect(ViewState viewState, Choice choice) {
+        return isWorthCollecting(viewState.view, choice)
+                && isCollectable(viewState)
                 && !viewState.votesGoToAll
                 && certificates.finalizedView() >= viewState.view - MAX_OPEN_VIEWS
                 && !leaderAfter(viewState).equals(self);
+    }
+
+    /** Collecting the votes to notarize adds a message delay to every wait. Executors get a finalization no later. */
+    private boolean isWorthCollecting(long view, Choice choice) {
+        return switch (choice) {
+            case NOTARIZE -> view < shortLinksUntilView || host.workers().isCrowded();
+            case FINALIZE -> !Boolean.getBoolean("nofin");
+            case NULLIFY -> false;
+        };
     }
 
     /** An idle leader must know whether all have the last finalization, so the votes for an empty block go to all. */
@@ -135,10 +150,14 @@ public final class CollectedVotes {
      */
     public void onGathered(VoteCertificate certificate) {
         Choice choice = certificate.vote().choice();
-        if (choice != Choice.NULLIFY
-                && views.near(certificate.view())
-                        .filter(viewState -> viewState.leader.equals(self) && isCollectable(viewState))
-                        .isPresent()) {
+        ViewState led = views.near(certificate.view()).orElse(null);
+        if (led == null || !led.leader.equals(self) || led.proposal == null || choice == Choice.NULLIFY) {
+            return;
+        }
+        if (host.clock().steadyMillis() - led.proposedMillis <= 2 * epoch.timing().delayMillis() / 3) {
+            shortLinksUntilView = led.view + (long) SHORT_LINK_LAPS * epoch.ordering().size();
+        }
+        if (isCollectable(led)) {
             host.network().sendToAll(peers, new Certified(certificate));
             if (choice == Choice.FINALIZE) {
                 epoch.execution().nodes().forEach(server::offerNextBlocks);

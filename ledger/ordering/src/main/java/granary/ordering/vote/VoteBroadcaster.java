@@ -59,8 +59,7 @@ public final class VoteBroadcaster {
         activeViews
                 .near(vote.statement().view())
                 .filter(viewState -> message instanceof Cast
-                        && vote.statement().choice() != Choice.NULLIFY
-                        && collected.mayCollect(viewState))
+                        && collected.mayCollect(viewState, vote.statement().choice()))
                 .ifPresentOrElse(viewState -> collected.send(viewState, vote), () -> network.sendToAll(peers, message));
         toSelf.accept(message);
     }
