@@ -17,12 +17,14 @@ import granary.protocol.state.BlockRecord;
 import granary.protocol.state.OutcomeProof;
 import granary.protocol.transaction.Transaction;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Writes blocks, batches and transaction journeys as JSON for the web console. */
-record ChainJson(Epoch epoch, RecentChain chain) {
+record ChainJson(Epoch epoch, RecentChain chain, Map<Long, NodeId> leaders) {
     private static final int TRANSACTIONS_PER_PAGE = 25;
 
     static ArrayNode signers(CommitteeSignatures signatures) {
@@ -102,7 +104,10 @@ record ChainJson(Epoch epoch, RecentChain chain) {
                 .put("view", header.view())
                 .put(
                         "leader",
-                        header.isOpening() ? null : leaderOf(header.view()).toString())
+                        header.isOpening()
+                                ? null
+                                : Objects.requireNonNull(leaders.get(header.view()))
+                                        .toString())
                 .put("batch_count", block.batches().size())
                 .put(
                         "bytes",
@@ -114,12 +119,6 @@ record ChainJson(Epoch epoch, RecentChain chain) {
                                 : chain.record(header.height())
                                         .map(BlockRecord::results)
                                         .orElse(null));
-    }
-
-    private NodeId leaderOf(long view) {
-        Epoch own = epoch.at(Epoch.numberOfView(view));
-        int orderers = own.ordering().size();
-        return own.leadersOfLap(view / orderers).get((int) (view % orderers));
     }
 
     private ObjectNode batch(int index, CertifiedBatch batch, boolean certified) {

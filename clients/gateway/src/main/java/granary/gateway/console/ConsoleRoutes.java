@@ -13,6 +13,8 @@ import granary.gateway.watch.ChainExplorer;
 import granary.gateway.watch.LayerHealth;
 import granary.gateway.watch.NetworkMonitor;
 import granary.gateway.watch.OnDemandMonitor;
+import granary.gateway.watch.TransactionJourney;
+import granary.protocol.chain.BlockHeader;
 import granary.protocol.state.Receipt;
 import granary.protocol.transaction.TransactionKey;
 import io.javalin.config.RoutesConfig;
@@ -75,12 +77,14 @@ public record ConsoleRoutes(GatewayServices services, OnDemandMonitor onDemand) 
         NetworkMonitor monitor = onDemand.monitor();
         List<BlockOutline> blocks =
                 monitor.explorer().outlines(call.queryNumber("below").orElse(Long.MAX_VALUE), (int) limit);
-        call.answer(json(monitor).blocks(blocks));
+        call.answer(json(monitor, blocks.stream().map(BlockOutline::header).toList())
+                .blocks(blocks));
     }
 
     private void block(ApiCall call) throws InterruptedException, TimeoutException {
         NetworkMonitor monitor = onDemand.monitor();
-        call.answer(json(monitor).block(namedBlock(call, monitor)));
+        ChainExplorer.FinalBlock block = namedBlock(call, monitor);
+        call.answer(json(monitor, List.of(block.block().header())).block(block));
     }
 
     private void batch(ApiCall call) throws InterruptedException, TimeoutException {
@@ -91,7 +95,7 @@ public record ConsoleRoutes(GatewayServices services, OnDemandMonitor onDemand) 
             throw Problem.NOT_FOUND.because(
                     "that block has " + block.certified().size() + " batches, numbered from 0");
         }
-        call.answer(json(monitor)
+        call.answer(json(monitor, List.of())
                 .transactions(
                         monitor.explorer().batch(block, (int) index),
                         call.queryNumber("from").orElse(0L)));
@@ -101,7 +105,8 @@ public record ConsoleRoutes(GatewayServices services, OnDemandMonitor onDemand) 
         Receipt receipt = receipt(call, TransactionRoutes.keyIn(call));
         services.reads().shown(receipt.seal());
         NetworkMonitor monitor = onDemand.monitor();
-        call.answer(json(monitor).journey(monitor.explorer().journey(receipt)));
+        TransactionJourney journey = monitor.explorer().journey(receipt);
+        call.answer(json(monitor, List.of(journey.block().block().header())).journey(journey));
     }
 
     private Receipt receipt(ApiCall call, TransactionKey key) {
@@ -122,7 +127,9 @@ public record ConsoleRoutes(GatewayServices services, OnDemandMonitor onDemand) 
                         + monitor.chain().finalHeight()));
     }
 
-    private ChainJson json(NetworkMonitor monitor) {
-        return new ChainJson(monitor.epoch(), monitor.chain());
+    private ChainJson json(NetworkMonitor monitor, List<BlockHeader> shown)
+            throws InterruptedException, TimeoutException {
+        return new ChainJson(
+                monitor.epoch(), monitor.chain(), monitor.explorer().leadersOf(monitor.epoch(), shown));
     }
 }

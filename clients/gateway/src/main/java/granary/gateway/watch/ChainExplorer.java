@@ -2,8 +2,11 @@ package granary.gateway.watch;
 
 import granary.client.NodeQueries;
 import granary.protocol.chain.Block;
+import granary.protocol.chain.BlockHeader;
 import granary.protocol.chain.ChainSegment;
+import granary.protocol.chain.LeaderOrder;
 import granary.protocol.chain.VoteCertificate;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Signed;
 import granary.protocol.state.Attestation;
@@ -69,7 +72,12 @@ public final class ChainExplorer {
     public List<BlockOutline> outlines(long belowHeight, int limit) throws InterruptedException, TimeoutException {
         requireTip();
         long throughHeight = Math.min(belowHeight - 1, chain.outlinedHeight());
-        long fromHeight = Math.max(1, throughHeight - limit + 1);
+        return between(throughHeight - limit + 1, throughHeight);
+    }
+
+    private List<BlockOutline> between(long lowestHeight, long throughHeight)
+            throws InterruptedException, TimeoutException {
+        long fromHeight = Math.max(1, lowestHeight);
         if (throughHeight < fromHeight) {
             return List.of();
         }
@@ -86,6 +94,27 @@ public final class ChainExplorer {
             }
             return found.reversed();
         });
+    }
+
+    /** Returns who proposed each of these consecutive blocks, by view. That follows from the blocks before them. */
+    public Map<Long, NodeId> leadersOf(Epoch present, List<BlockHeader> headers)
+            throws InterruptedException, TimeoutException {
+        var known = new TreeMap<Long, BlockHeader>();
+        headers.forEach(header -> known.put(header.height(), header));
+        var leaders = new TreeMap<Long, NodeId>();
+        var orders = new TreeMap<Long, LeaderOrder>();
+        List<BlockHeader> rising = List.copyOf(known.values());
+        if (!rising.isEmpty()) {
+            BlockHeader lowest = rising.getFirst();
+            between(lowest.height() - LeaderOrder.blocksBehindALeader(present.at(lowest.epoch())), lowest.height() - 1)
+                    .forEach(earlier -> known.put(earlier.header().height(), earlier.header()));
+        }
+        for (BlockHeader header : rising) {
+            LeaderOrder order = orders.computeIfAbsent(header.epoch(), number -> new LeaderOrder(present.at(number)));
+            order.follow(header, header.view(), known::get);
+            leaders.put(header.view(), order.leaderOf(header.view()));
+        }
+        return leaders;
     }
 
     /** Returns empty if the chain is not known to be that long. */

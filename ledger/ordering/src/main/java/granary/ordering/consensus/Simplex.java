@@ -167,6 +167,7 @@ public final class Simplex {
 
     public void start() {
         rollbackCheck.start();
+        activeViews.follow(tree.chain());
         enterCurrentView();
         certificates.downFrom(Long.MAX_VALUE).limit(ActiveViews.WINDOW_VIEWS).forEach(this::noteVoters);
         step();
@@ -251,6 +252,7 @@ public final class Simplex {
         relay.holdIfNeeded();
         tree.commit(this::step);
         settle();
+        activeViews.follow(tree.chain());
         enterCurrentView();
         readiness.update();
         if (!voteSigner.isOpen() && readiness.hasCaughtUp()) {
@@ -292,9 +294,15 @@ public final class Simplex {
             return;
         }
         probe.onProposal(sender, proposal.vote().statement().view());
-        activeViews
-                .near(proposal.vote().statement().view())
-                .ifPresent(viewState -> validator.onProposal(sender, viewState, proposal));
+        activeViews.near(proposal.vote().statement().view()).ifPresent(viewState -> {
+            if (sender.equals(viewState.leader)) {
+                validator.onProposal(viewState, proposal);
+            } else if (activeViews.order().isPublic(viewState.view)) {
+                host.monitor().blame(sender, Fault.BAD_PROPOSAL);
+            } else if (!activeViews.order().isSettled(viewState.view)) {
+                viewState.rivalProposers.add(sender);
+            }
+        });
         if (sender.equals(identity.self())) {
             relay.sendToVoters(proposal);
         }
@@ -442,6 +450,10 @@ public final class Simplex {
     private void askForWhatIsMissing(ViewState viewState, Ancestry tip) {
         if (!viewState.peersAhead.isEmpty()) {
             backfill.wantFromAll(new CertificatesRequest(viewState.view - 1, Long.MAX_VALUE), viewState.peersAhead);
+        }
+        if (!viewState.rivalProposers.isEmpty()) {
+            long finalView = certificates.finalizedView();
+            backfill.want(new CertificatesRequest(finalView, finalView), viewState.rivalProposers);
         }
         if (tip instanceof Ancestry.Missing(var request)) {
             var holders = new LinkedHashSet<>(likelyHoldersOfTheTip());

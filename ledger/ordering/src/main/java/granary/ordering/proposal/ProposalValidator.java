@@ -15,7 +15,6 @@ import granary.protocol.chain.BlockBudget;
 import granary.protocol.chain.Vote;
 import granary.protocol.crypto.Hash;
 import granary.protocol.genesis.Epoch;
-import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Signed;
 import granary.protocol.message.OrderingMessage.OpeningProposal;
 import granary.protocol.message.OrderingMessage.Proposal;
@@ -68,11 +67,9 @@ public final class ProposalValidator {
     }
 
     /** Keeps the leader's first proposal, and starts checking its certificate. */
-    public void onProposal(NodeId sender, ViewState viewState, Proposed proposal) {
+    public void onProposal(ViewState viewState, Proposed proposal) {
         Block block = proposal.block();
-        if (!sender.equals(viewState.leader)) {
-            host.monitor().blame(sender, Fault.BAD_PROPOSAL);
-        } else if (viewState.proposal == null && !viewState.proposalIsBad && isWellFormed(viewState, proposal)) {
+        if (viewState.proposal == null && !viewState.proposalIsBad && isWellFormed(viewState, proposal)) {
             viewState.proposal = proposal;
             viewState.proposedMillis = timer.nowMillis();
             if (viewState.view > chain.head().view()) {

@@ -1,8 +1,10 @@
 package granary.ordering.view;
 
 import granary.ordering.chain.CertificateStore;
+import granary.ordering.chain.FinalizedChain;
+import granary.protocol.chain.Block;
+import granary.protocol.chain.LeaderOrder;
 import granary.protocol.genesis.Epoch;
-import granary.protocol.genesis.NodeId;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
@@ -13,13 +15,14 @@ public final class ActiveViews {
     /** Messages of a view further than this from the current one are dropped. */
     public static final int WINDOW_VIEWS = 16;
 
-    private final Epoch epoch;
+    private final LeaderOrder order;
     private final CertificateStore certificates;
     private final NavigableMap<Long, ViewState> byView = new TreeMap<>();
-    private final NavigableMap<Long, List<NodeId>> leadersByLap = new TreeMap<>();
+    private long followedHeight = -1;
+    private long followedMissingBlocks;
 
     public ActiveViews(Epoch epoch, CertificateStore certificates) {
-        this.epoch = epoch;
+        order = new LeaderOrder(epoch);
         this.certificates = certificates;
     }
 
@@ -47,17 +50,31 @@ public final class ActiveViews {
     }
 
     public void prune() {
-        long lowestView = certificates.currentView() - WINDOW_VIEWS;
-        byView.headMap(lowestView).clear();
-        leadersByLap.headMap(lowestView / epoch.ordering().size()).clear();
+        byView.headMap(certificates.currentView() - WINDOW_VIEWS).clear();
+    }
+
+    /** Learns the order of leaders from the chain. A view whose leader this node had guessed wrongly begins afresh. */
+    public void follow(FinalizedChain chain) {
+        if (chain.hasEnded()
+                || (chain.head().height() == followedHeight && chain.missingBlocks() == followedMissingBlocks)) {
+            return;
+        }
+        followedHeight = chain.head().height();
+        followedMissingBlocks = chain.missingBlocks();
+        prune();
+        if (order.follow(chain.head(), certificates.currentView() - WINDOW_VIEWS, height -> {
+            Block block = chain.block(height);
+            return block == null ? null : block.header();
+        })) {
+            byView.values().removeIf(viewState -> !viewState.leader.equals(order.leaderOf(viewState.view)));
+        }
+    }
+
+    public LeaderOrder order() {
+        return order;
     }
 
     private ViewState of(long view) {
-        return byView.computeIfAbsent(view, _ -> new ViewState(view, leaderOf(view)));
-    }
-
-    private NodeId leaderOf(long view) {
-        int size = epoch.ordering().size();
-        return leadersByLap.computeIfAbsent(view / size, epoch::leadersOfLap).get((int) (view % size));
+        return byView.computeIfAbsent(view, _ -> new ViewState(view, order.leaderOf(view)));
     }
 }

@@ -49,6 +49,9 @@ public final class ViewState {
     /** Peers whose votes say that they have left this view. */
     public final Set<NodeId> peersAhead = new LinkedHashSet<>();
 
+    /** Peers that proposed in another's place. One of them may know of a final block that changes the leader. */
+    public final Set<NodeId> rivalProposers = new LinkedHashSet<>();
+
     ViewState(long view, NodeId leader) {
         this.view = view;
         this.leader = leader;

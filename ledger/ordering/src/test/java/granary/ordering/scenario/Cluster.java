@@ -8,6 +8,7 @@ import granary.protocol.certificate.SignedHeader;
 import granary.protocol.chain.Block;
 import granary.protocol.chain.BlockHeader;
 import granary.protocol.chain.ChainSegment;
+import granary.protocol.chain.LeaderOrder;
 import granary.protocol.crypto.Hash;
 import granary.protocol.follow.ChainFollower;
 import granary.protocol.genesis.Layer;
@@ -97,8 +98,14 @@ final class Cluster {
     }
 
     SimNode leaderOf(long view) {
-        int size = orderers().size();
-        return world.node(world.genesis().leadersOfLap(view / size).get((int) (view % size)));
+        var order = new LeaderOrder(world.genesis());
+        if (!chain.isEmpty()) {
+            order.follow(
+                    chain.getLast().header(),
+                    view,
+                    height -> chain.get((int) height - 1).header());
+        }
+        return world.node(order.leaderOf(view));
     }
 
     /** The current leader and those that follow it: the worst set to lose at once. */

@@ -31,7 +31,7 @@ class LeadingAfterAGapTest {
             holders.get(holder).send(stage.node.id(), stage.batches.acknowledged(holder, List.of(ordered, waiting)));
         }
         stage.settle();
-        List<NodeId> secondLap = genesis.leadersOfLap(1);
+        List<NodeId> secondLap = Stage.lap(genesis, 1);
         long ownView = secondLap.size() + secondLap.indexOf(stage.node.id());
         Block inGap = stage.block(stage.first, 1, ordered);
         Block tip = stage.block(inGap.header(), ownView - 1);

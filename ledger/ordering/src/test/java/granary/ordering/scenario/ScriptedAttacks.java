@@ -21,11 +21,13 @@ import java.util.List;
 
 /** Attacks on one rule of ordering each, which no {@link granary.testbed.byzantine.plan.Lie} makes. They rewrite what the liars send. */
 final class ScriptedAttacks {
+    private final Cluster cluster;
     private final SimWorld world;
     private final List<SimNode> liars;
     private final OneChain chain;
 
     ScriptedAttacks(Cluster cluster, List<SimNode> liars) {
+        this.cluster = cluster;
         world = cluster.world;
         chain = cluster.checkers.chain();
         this.liars = liars;
@@ -154,8 +156,7 @@ final class ScriptedAttacks {
     }
 
     private NodeId leaderOf(long view) {
-        int size = world.genesis().ordering().size();
-        return world.genesis().leadersOfLap(view / size).get((int) (view % size));
+        return cluster.leaderOf(view).id();
     }
 
     private void sendLater(long millis, SimMessage envelope, Message instead) {

@@ -8,11 +8,13 @@ import granary.protocol.certificate.SignedHeader;
 import granary.protocol.chain.Block;
 import granary.protocol.chain.BlockBudget;
 import granary.protocol.chain.BlockHeader;
+import granary.protocol.chain.LeaderOrder;
 import granary.protocol.chain.Reservations;
 import granary.protocol.chain.Vote;
 import granary.protocol.chain.VoteCertificate;
 import granary.protocol.crypto.CommitteeSignatures;
 import granary.protocol.crypto.Signature;
+import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Signed;
 import granary.protocol.message.Message;
@@ -33,6 +35,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /** One real orderer among three puppets, which lead views 1 to 3 and can show it any certificate. */
 final class Stage {
@@ -46,7 +49,7 @@ final class Stage {
 
     final OrderingCheckers checkers = OrderingCheckers.strict(world);
 
-    private final List<NodeId> leaders = world.genesis().leadersOfLap(0);
+    private final List<NodeId> leaders = lap(world.genesis(), 0);
     private final List<ScriptedMachine> puppets = new ArrayList<>();
     private final Map<BlockHeader, Reservations> closingLevels = new HashMap<>();
     private boolean answeringStartChecks = true;
@@ -183,5 +186,12 @@ final class Stage {
 
     void settle() {
         world.runFor(SETTLE_MILLIS);
+    }
+
+    static List<NodeId> lap(Genesis genesis, int lap) {
+        int size = genesis.ordering().size();
+        return LongStream.range(lap * size, (lap + 1) * size)
+                .mapToObj(new LeaderOrder(genesis)::leaderOf)
+                .toList();
     }
 }

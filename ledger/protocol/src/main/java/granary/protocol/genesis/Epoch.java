@@ -276,14 +276,6 @@ public abstract class Epoch {
         };
     }
 
-    /**
-     * Returns the leaders of one lap, or full rotation, in order of view. Every orderer leads once in each lap, and the
-     * order changes from lap to lap.
-     */
-    public List<NodeId> leadersOfLap(long lap) {
-        return new LeaderSchedule(ordering(), network()).lap(lap);
-    }
-
     public byte[] bytesToSign(Signable statement) {
         return statement.statementKind().isOfOneEpoch() && number() != FIRST_EPOCH
                 ? bytesToSign(version(), charterHash(), number(), statement)

@@ -12,7 +12,6 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -46,32 +45,6 @@ class GenesisTest {
                         .lastHeight(1))
                 .isEqualTo(16);
         assertThatThrownBy(() -> new Volumes(0)).isInstanceOf(MalformedException.class);
-    }
-
-    @Test
-    void everyOrdererLeadsOnceALapInAChangingOrder() {
-        Genesis full = Samples.genesis("full", 31, 60, 13);
-
-        assertThat(full.leadersOfLap(0))
-                .containsExactlyInAnyOrderElementsOf(full.ordering().nodes())
-                .isNotEqualTo(full.leadersOfLap(1));
-    }
-
-    @Test
-    void nobodyLeadsTwiceWithinOneViewMoreThanThereAreFaults() {
-        for (int size : List.of(4, 5, 6, 7, 10, 31, 32)) {
-            Genesis genesis = Samples.genesis("of " + size, size, 6, 4);
-            var leaders = new ArrayList<NodeId>();
-            for (int lap = 0; lap < 200; lap++) {
-                assertThat(genesis.leadersOfLap(lap))
-                        .containsExactlyInAnyOrderElementsOf(genesis.ordering().nodes());
-                leaders.addAll(genesis.leadersOfLap(lap));
-            }
-            int views = genesis.ordering().faults() + 1;
-            for (int from = 0; from + views <= leaders.size(); from++) {
-                assertThat(leaders.subList(from, from + views)).doesNotHaveDuplicates();
-            }
-        }
     }
 
     @Test

@@ -33,6 +33,7 @@ import granary.testbed.byzantine.storage.WithholdingHolder;
 import granary.testbed.byzantine.support.AdversaryContext;
 import granary.testbed.byzantine.support.ByzantineBehaviour;
 import granary.testbed.byzantine.support.InterceptorChain;
+import granary.testbed.byzantine.support.SeenLeaders;
 import java.util.Collection;
 import java.util.EnumSet;
 import java.util.List;
@@ -61,6 +62,7 @@ public final class ByzantineInterceptor<M extends Machine> implements Machine, I
     private final NavigableMap<Integer, ByzantineBehaviour> liars = new TreeMap<>();
 
     private final Set<Lie> on = EnumSet.noneOf(Lie.class);
+    private final SeenLeaders leaders = new SeenLeaders();
     private AdversaryPlan adversaryPlan = AdversaryPlan.NONE;
     private AdversaryIdentity adversary;
     private boolean isolated;
@@ -94,6 +96,7 @@ public final class ByzantineInterceptor<M extends Machine> implements Machine, I
     public void receive(Peer sender, Message message) {
         followAdversaryPlan();
         if (reaches(sender)) {
+            leaders.note(message);
             deliverPast(START, sender, message);
         }
     }
@@ -150,6 +153,11 @@ public final class ByzantineInterceptor<M extends Machine> implements Machine, I
     }
 
     @Override
+    public NodeId leaderOf(long view) {
+        return leaders.leaderOf(adversary.verifier().epoch(), view);
+    }
+
+    @Override
     public void deliverPast(int passed, Peer sender, Message message) {
         Map.Entry<Integer, ByzantineBehaviour> next = liars.higherEntry(passed);
         if (next == null) {
@@ -163,6 +171,7 @@ public final class ByzantineInterceptor<M extends Machine> implements Machine, I
 
     @Override
     public void sendPast(int passed, Collection<? extends Peer> to, Message message) {
+        leaders.note(message);
         Map.Entry<Integer, ByzantineBehaviour> next = liars.higherEntry(passed);
         if (next == null) {
             host.network()

@@ -6,7 +6,6 @@ import granary.protocol.chain.BlockHeader;
 import granary.protocol.chain.Reservations;
 import granary.protocol.chain.Vote;
 import granary.protocol.genesis.Genesis;
-import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
 import granary.protocol.genesis.Signed;
 import granary.protocol.message.ChainMessage.Blocks;
@@ -18,8 +17,8 @@ import granary.protocol.port.Host;
 import granary.protocol.port.Machine;
 import granary.protocol.port.NodeIdentity;
 import granary.testbed.byzantine.support.Forgery;
+import granary.testbed.byzantine.support.SeenLeaders;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Set;
 
 /**
@@ -35,6 +34,7 @@ final class HeavyOrderer implements Machine {
     private final Blocks junk;
     private final AvailabilityCertificate padding;
     private final Set<Peer> unanswered = new HashSet<>();
+    private final SeenLeaders leaders = new SeenLeaders();
     private boolean seconding;
 
     HeavyOrderer(Host host, NodeIdentity identity) {
@@ -55,6 +55,7 @@ final class HeavyOrderer implements Machine {
 
     @Override
     public void receive(Peer sender, Message message) {
+        leaders.note(message);
         if (message instanceof BlocksRequest && unanswered.add(sender)) {
             host.clock().after(ANSWER_DELAY_MILLIS, () -> {
                 unanswered.remove(sender);
@@ -76,8 +77,7 @@ final class HeavyOrderer implements Machine {
 
     private void proposeIfNext(BlockHeader parent) {
         long view = parent.view() + 1;
-        List<NodeId> leaders = genesis.leadersOfLap(view / genesis.ordering().size());
-        if (leaders.get((int) (view % leaders.size())).equals(identity.self())) {
+        if (leaders.leaderOf(genesis, view).equals(identity.self())) {
             Block block = Block.after(parent, view, host.clock().wallMillis(), padding, Reservations.FULL);
             host.network()
                     .sendToAll(genesis.ordering().nodesExcept(identity.self()), Forgery.proposal(identity, block));

@@ -39,8 +39,6 @@ public final class SlowLeader extends ByzantineBehaviour {
     /** For each of its own views, when the proposal may leave. */
     private final BoundedCache<Long, Long> releaseMillis = new BoundedCache<>(16);
 
-    private final BoundedCache<Long, List<NodeId>> laps = new BoundedCache<>(4);
-
     public SlowLeader(AdversaryContext context) {
         super(context);
         forger = new BlockForger(context);
@@ -145,9 +143,7 @@ public final class SlowLeader extends ByzantineBehaviour {
     }
 
     private NodeId leaderOf(long view) {
-        int size = context.genesis().ordering().size();
-        return laps.obtain(view / size, () -> context.genesis().leadersOfLap(view / size))
-                .get((int) (view % size));
+        return context.chain().leaderOf(view);
     }
 
     private long nowMillis() {

@@ -1,5 +1,6 @@
 package granary.testbed.byzantine.support;
 
+import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
 import granary.protocol.message.Message;
 import granary.testbed.byzantine.plan.AdversaryPlan;
@@ -11,6 +12,8 @@ public interface InterceptorChain {
     long TICK_MILLIS = 50;
 
     AdversaryPlan adversaryPlan();
+
+    NodeId leaderOf(long view);
 
     /** Hands an incoming message to the next behaviour after that place which is on, or else to the honest machine. */
     void deliverPast(int passed, Peer sender, Message message);

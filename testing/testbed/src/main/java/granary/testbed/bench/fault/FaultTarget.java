@@ -1,5 +1,6 @@
 package granary.testbed.bench.fault;
 
+import granary.protocol.chain.LeaderOrder;
 import granary.protocol.genesis.Committee;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.NodeId;
@@ -45,13 +46,12 @@ public sealed interface FaultTarget {
         }
     }
 
-    /** The orderers that lead these views. They follow from genesis, so a file that names views suits any network. */
+    /** The orderers that would lead these views by what genesis shows. Beyond the first three laps, the chain chooses others. */
     record Views(int first, int last) implements FaultTarget {
         @Override
         public List<NodeId> candidates(Genesis genesis) {
-            int size = genesis.ordering().size();
             return IntStream.rangeClosed(first, last)
-                    .mapToObj(view -> genesis.leadersOfLap(view / size).get(view % size))
+                    .mapToObj(new LeaderOrder(genesis)::leaderOf)
                     .distinct()
                     .toList();
         }

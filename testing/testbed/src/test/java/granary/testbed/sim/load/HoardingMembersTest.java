@@ -2,6 +2,7 @@ package granary.testbed.sim.load;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import granary.protocol.chain.LeaderOrder;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.Layer;
 import granary.testbed.bench.fault.FaultFile;
@@ -47,7 +48,6 @@ class HoardingMembersTest {
             })
     void theAttacksOrderersLeadTenViewsInARow(String attack) {
         Genesis genesis = run.world().genesis();
-        int size = genesis.ordering().size();
 
         assertThat(FaultFile.read(ATTACK.resolveSibling(attack + ".csv"), NetworkSize.FULL::of).stream()
                         .flatMap(fault -> fault.target().candidates(genesis).stream())
@@ -55,7 +55,7 @@ class HoardingMembersTest {
                         .distinct())
                 .hasSize(10)
                 .containsExactlyInAnyOrderElementsOf(IntStream.range(FIRST_SLOW_VIEW, FIRST_SLOW_VIEW + 10)
-                        .mapToObj(view -> genesis.leadersOfLap(view / size).get(view % size))
+                        .mapToObj(new LeaderOrder(genesis)::leaderOf)
                         .toList());
     }
 

@@ -1,17 +1,20 @@
-package granary.protocol.genesis;
+package granary.protocol.chain;
 
 import granary.protocol.crypto.Hash;
+import granary.protocol.genesis.Committee;
+import granary.protocol.genesis.NodeId;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongFunction;
 
 /**
  * The leader rotation, which says which orderer leads each view. Every orderer leads once in a lap of n views, and
  * nobody leads twice within f + 1 views, so no run of faulty leaders is longer than f. Even laps are plain shuffles. An
  * odd lap is a shuffle too, but its two ends avoid the nodes at the neighbouring ends of the even laps.
  */
-record LeaderSchedule(Committee orderers, Hash network) {
+record LeaderSchedule(Committee orderers, LongFunction<Hash> seedOfLap) {
     List<NodeId> lap(long lap) {
-        var middle = new ArrayList<>(orderers.shuffled(network, lap));
+        var middle = new ArrayList<>(orderers.shuffled(seedOfLap.apply(lap), lap));
         if (lap % 2 == 0) {
             return List.copyOf(middle);
         }
