@@ -139,7 +139,7 @@ public final class ExecutionNode implements NodeMachine {
                 events);
         history = new ExecutorHistory(identity, host, disk, archive, index, chain);
         follower = chain.follower();
-        supply = new ExecutionQueue(verifier, host, Priority.LIVE, evidenceStore, events);
+        supply = new ExecutionQueue(identity, host, Priority.LIVE, evidenceStore, events);
         attestor = new Attestor(identity, host, evidenceStore, events);
         reader = chain.reader(supply, events::logGrew);
         repair = new HistoryRepair(

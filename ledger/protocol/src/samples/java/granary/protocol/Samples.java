@@ -188,7 +188,7 @@ public final class Samples {
                 new StorageMessage.Repairing(),
                 new StorageMessage.SealRequest(),
                 new StorageMessage.DeferAcknowledgements(true),
-                new StorageMessage.PauseForwarding(),
+                new StorageMessage.WantForwarding(true),
                 new StorageMessage.Sealed(SEAL),
                 new ExecutionMessage.Voided(HEADER),
                 new ExecutionMessage.Voided(OWN_HEADER),

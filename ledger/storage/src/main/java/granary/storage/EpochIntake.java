@@ -10,12 +10,12 @@ import granary.protocol.message.ClientMessage.Submit;
 import granary.protocol.message.ExecutionMessage.Voided;
 import granary.protocol.message.Message;
 import granary.protocol.message.StorageMessage.DeferAcknowledgements;
-import granary.protocol.message.StorageMessage.PauseForwarding;
 import granary.protocol.message.StorageMessage.Pieces;
 import granary.protocol.message.StorageMessage.PiecesOffered;
 import granary.protocol.message.StorageMessage.PiecesWanted;
 import granary.protocol.message.StorageMessage.SignAlone;
 import granary.protocol.message.StorageMessage.Store;
+import granary.protocol.message.StorageMessage.WantForwarding;
 import granary.protocol.port.Host;
 import granary.protocol.port.HostScope;
 import granary.protocol.port.NodeIdentity;
@@ -23,6 +23,7 @@ import granary.storage.accept.Acknowledger;
 import granary.storage.accept.LaneQuotas;
 import granary.storage.accept.LaneSharers;
 import granary.storage.accept.LoneAcknowledgements;
+import granary.storage.accept.PieceForwarder;
 import granary.storage.accept.PieceReceiver;
 import granary.storage.accept.SharedDisperser;
 import granary.storage.accept.StorageReadiness;
@@ -42,6 +43,7 @@ final class EpochIntake {
     private final LoneAcknowledgements loneAcknowledgements;
     private final Acknowledger acknowledger;
     private final LaneSharers sharers;
+    private final PieceForwarder forwarder;
     private final PieceReceiver receiver;
     private final SharedDisperser disperser;
     private final List<SignedHeader> fromLastIncarnation;
@@ -55,7 +57,8 @@ final class EpochIntake {
         loneAcknowledgements = new LoneAcknowledgements(identity, host, pieceStore, readiness);
         acknowledger = new Acknowledger(identity, host, pieceStore, readiness, loneAcknowledgements);
         sharers = new LaneSharers(host, identity.epoch().timing());
-        receiver = new PieceReceiver(identity, host, quotas, pieceStore, cache, acknowledger);
+        forwarder = new PieceForwarder(identity, host, quotas, pieceStore);
+        receiver = new PieceReceiver(identity, host, quotas, pieceStore, cache, acknowledger, forwarder);
         disperser = new SharedDisperser(identity, host, pieceStore, quotas, readiness);
         fromLastIncarnation = pieceStore.unorderedIn(identity.epoch());
     }
@@ -114,7 +117,7 @@ final class EpochIntake {
         switch (message) {
             case PiecesWanted wanted when layer == Layer.STORAGE -> disperser.onWanted(sender, wanted);
             case SignAlone request when layer == Layer.ORDERING -> loneAcknowledgements.onRequest(sender, request);
-            case PauseForwarding _ when layer == Layer.EXECUTION -> receiver.pauseForwardingTo(sender);
+            case WantForwarding(boolean wanted) when layer == Layer.EXECUTION -> forwarder.onChoice(sender, wanted);
             case DeferAcknowledgements(boolean deferred)
             when layer == Layer.ORDERING -> acknowledger.defer(sender, deferred);
             case Voided voided when layer == Layer.EXECUTION -> voidBatches.onReport(sender, voided.batch());

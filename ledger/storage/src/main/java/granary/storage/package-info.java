@@ -8,8 +8,8 @@
  *   <li>A batch travels in a lane: a member's own, or that of the {@code SharedDisperser} which the charter gives the member.
  *       Its disperser checks the transactions, codes them into 60 pieces of which any 20 rebuild them, and signs the header.
  *   <li>Each node's {@code PieceReceiver} takes its piece if {@code PieceAdmission} and the {@code LaneQuotas} allow. Once a tick it
- *       syncs all that it took to the {@code PieceStore}, and sends the plain pieces on to the executors. While
- *       blocks are slow, it sends the others too.
+ *       syncs all that it took to the {@code PieceStore}, and its {@code PieceForwarder} sends them on to the executors
+ *       that have chosen this node. While blocks are slow, it sends them to all.
  *   <li>The {@code Acknowledger} then signs once for all those pieces, and sends that to every orderer that wants it. Forty
  *       acknowledgements that name a batch certify it. The disperser only tells its clients once it is ordered.
  *       {@code LoneAcknowledgements} repeats the promise for one batch alone, to an orderer that finds the others too

@@ -20,6 +20,7 @@ import granary.protocol.genesis.Peer;
 import granary.protocol.message.StorageMessage;
 import granary.protocol.port.Host;
 import granary.protocol.port.Monitor;
+import granary.protocol.port.NodeIdentity;
 import granary.protocol.port.Workers;
 import granary.protocol.port.Writes;
 import granary.protocol.request.Priority;
@@ -73,7 +74,7 @@ final class BackgroundReplay implements ExecutionQueue.Listener {
     private boolean closed;
 
     BackgroundReplay(
-            Verifier verifier,
+            NodeIdentity identity,
             Host host,
             EvidenceStore evidenceStore,
             EchoedChain chain,
@@ -85,9 +86,9 @@ final class BackgroundReplay implements ExecutionQueue.Listener {
         this.archive = archive;
         this.index = index;
         this.keyPages = keyPages;
-        epoch = verifier.epoch();
+        epoch = identity.epoch();
         Host background = host.with(new InBackground(host.workers())).with(new OnlyBlames(host.monitor()));
-        supply = new ExecutionQueue(verifier, background, Priority.CATCHING_UP, evidenceStore, this);
+        supply = new ExecutionQueue(identity, background, Priority.CATCHING_UP, evidenceStore, this);
         reader = chain.confirmedReader(background.workers(), supply, this::advance);
         host.workers().runInBackground(startingLedger, this::startFrom);
     }

@@ -167,7 +167,7 @@ public final class HistoryRepair {
             long layoutSeed = host.random().nextLong();
             Supplier<Optional<Ledger>> nearest = checkpoints.loaderBelow(lastMissing, this::isHeld, layoutSeed);
             replay = new BackgroundReplay(
-                    identity.verifier(),
+                    identity,
                     host,
                     evidenceStore,
                     chain,

@@ -22,11 +22,11 @@ import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
 import granary.protocol.genesis.ProtocolVersions;
 import granary.protocol.message.StorageMessage.Forwarded;
-import granary.protocol.message.StorageMessage.PauseForwarding;
 import granary.protocol.message.StorageMessage.Pieces;
 import granary.protocol.message.StorageMessage.PiecesAnswer;
 import granary.protocol.message.StorageMessage.Store;
 import granary.protocol.port.Host;
+import granary.protocol.port.NodeIdentity;
 import granary.protocol.request.Priority;
 import granary.protocol.verify.FetchedBatch;
 import granary.protocol.verify.Verifier;
@@ -34,8 +34,8 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
-import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -61,6 +61,7 @@ final class BatchFetcher implements EarlyFetcher.Owner {
 
     private final ForwardedPieces forwarded;
     private final LateForwarders lateForwarders;
+    private final ForwarderChoice forwarders;
     private final PrefetchBudget prefetch;
     private final BatchChecker checker;
     private final EarlyFetcher earlyFetcher;
@@ -70,7 +71,7 @@ final class BatchFetcher implements EarlyFetcher.Owner {
     private final Map<Hash, BatchDelivery> awaited = new LinkedHashMap<>();
 
     BatchFetcher(
-            Verifier verifier,
+            NodeIdentity identity,
             Host host,
             Priority priority,
             EvidenceStore evidenceStore,
@@ -78,12 +79,15 @@ final class BatchFetcher implements EarlyFetcher.Owner {
         this.host = host;
         this.evidenceStore = evidenceStore;
         this.listener = listener;
+        Verifier verifier = identity.verifier();
         epoch = verifier.epoch();
         fetcher = priority == Priority.LIVE ? new PieceFetcher(verifier, host) : PieceFetcher.forRepair(verifier, host);
         backlog = priority == Priority.LIVE ? PieceFetcher.forBacklog(verifier, host) : fetcher;
         forwarded =
                 new ForwardedPieces(verifier.batches().code(), epoch.storage().faults(), epoch.capacity());
         lateForwarders = new LateForwarders(host.clock());
+        forwarders = new ForwarderChoice(
+                epoch, host, identity.self().index(), verifier.batches().code().piecesForwarded());
         prefetch = new PrefetchBudget(verifier.epoch(), host.clock());
         checker = new BatchChecker(verifier, host.workers(), this::onChecked);
         earlyFetcher = new EarlyFetcher(verifier, host, forwarded, prefetch, this);
@@ -93,6 +97,7 @@ final class BatchFetcher implements EarlyFetcher.Owner {
         epoch = next.epoch();
         fetchers().forEach(each -> each.enter(next));
         prefetch.enter(epoch);
+        forwarders.enter(epoch);
         forwarded.sizeFor(epoch.capacity());
         checker.enter(next);
         earlyFetcher.enter(next);
@@ -100,6 +105,9 @@ final class BatchFetcher implements EarlyFetcher.Owner {
 
     void connected(Peer peer) {
         backlog.connected(peer);
+        if (peer instanceof NodeId holder) {
+            forwarders.connected(holder);
+        }
     }
 
     void onNotarized(Block block) {
@@ -163,13 +171,9 @@ final class BatchFetcher implements EarlyFetcher.Owner {
     }
 
     /** A piece that finds no room, or comes too late, is fetched as well, so the link would carry it twice. */
-    void pauseUselessForwarding(boolean isBehind) {
+    void reviewForwarders(boolean isBehind) {
         protectPieces(isBehind);
-        var useless = new TreeSet<>(forwarded.fullHolders());
-        useless.addAll(lateForwarders.holders());
-        if (!useless.isEmpty() && epoch.version() >= ProtocolVersions.THIRD) {
-            host.network().sendToAll(useless, new PauseForwarding());
-        }
+        forwarders.review(Set.copyOf(forwarded.fullHolders()), lateForwarders.holders());
     }
 
     /** At the tip nothing is protected, since the piece that has waited longest is then the least likely to be ordered. */
@@ -194,7 +198,11 @@ final class BatchFetcher implements EarlyFetcher.Owner {
     private void keep(NodeId holder, Store store, boolean mayCheckAhead) {
         BatchHeader header = store.signedHeader().header();
         Hash batch = header.id();
-        lateForwarders.onPiece(holder, prefetch.isOrdered(batch));
+        boolean isLate = prefetch.isOrdered(batch);
+        lateForwarders.onPiece(holder, isLate);
+        if (!isLate) {
+            forwarders.onPiece(holder, batch);
+        }
         if (awaited.containsKey(batch)) {
             fetchers().forEach(each -> each.receive(holder, new Pieces(batch, List.of(store.piece()))));
         } else if (prefetch.isChecking(batch)) {
@@ -220,6 +228,7 @@ final class BatchFetcher implements EarlyFetcher.Owner {
         if (shared != null) {
             return shared;
         }
+        forwarders.onOrdered(batch);
         BatchDelivery early = prefetch.claim(batch, certified.header());
         BatchDelivery delivery = early == null ? new BatchDelivery(batch) : early;
         delivery.certified = certified;

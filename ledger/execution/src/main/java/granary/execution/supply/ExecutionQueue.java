@@ -15,6 +15,7 @@ import granary.protocol.genesis.Peer;
 import granary.protocol.message.ChainMessage.Notarized;
 import granary.protocol.message.StorageMessage;
 import granary.protocol.port.Host;
+import granary.protocol.port.NodeIdentity;
 import granary.protocol.request.Priority;
 import granary.protocol.verify.Fault;
 import granary.protocol.verify.Rejected;
@@ -80,11 +81,11 @@ public final class ExecutionQueue {
     private int startedBatches;
 
     public ExecutionQueue(
-            Verifier verifier, Host host, Priority priority, EvidenceStore evidenceStore, Listener listener) {
-        this.verifier = verifier;
+            NodeIdentity identity, Host host, Priority priority, EvidenceStore evidenceStore, Listener listener) {
+        verifier = identity.verifier();
         this.host = host;
         this.listener = listener;
-        batches = new BatchFetcher(verifier, host, priority, evidenceStore, listener);
+        batches = new BatchFetcher(identity, host, priority, evidenceStore, listener);
         notarizedBlocks = new NotarizedBlocks(host, batches::onNotarized);
     }
 
@@ -114,7 +115,7 @@ public final class ExecutionQueue {
     }
 
     public void tick(boolean isAtTip) {
-        batches.pauseUselessForwarding(isBehind(isAtTip));
+        batches.reviewForwarders(isBehind(isAtTip));
     }
 
     public void receive(NodeId orderer, Notarized notarized) {

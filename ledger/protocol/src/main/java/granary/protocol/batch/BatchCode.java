@@ -89,12 +89,16 @@ public class BatchCode {
     }
 
     /**
-     * Whether the holder of this piece sends it to the executors unasked, even while blocks are prompt. The data pieces
-     * are forwarded, and a fifth as many parity pieces, so that one slow holder does not cost every executor a
-     * round trip.
+     * Whether the holder of this piece sends it to the executors that have not chosen their forwarders, even while blocks
+     * are prompt.
      */
     public boolean isForwarded(int piece) {
-        return piece < needed + needed / 5;
+        return piece < piecesForwarded();
+    }
+
+    /** An executor is sent a fifth more pieces than it needs, so that one slow holder does not cost it a round trip. */
+    public int piecesForwarded() {
+        return needed + needed / 5;
     }
 
     public int piecesNeeded() {

@@ -96,7 +96,7 @@ public sealed interface StorageMessage extends Message {
     }
 
     /**
-     * A storage node sends every executor, once a tick, the pieces to be forwarded that it has just accepted. They
+     * A storage node sends an executor, once a tick, the pieces that it has just accepted. They
      * promise nothing.
      */
     record Forwarded(List<Store> pieces) implements StorageMessage {
@@ -192,10 +192,10 @@ public sealed interface StorageMessage extends Message {
     record Repairing() implements StorageMessage {}
 
     /**
-     * An executor that has no room for a storage node's forwarded pieces, or gets them too late, asks it to forward none for
-     * a short while. It repeats this for as long as that holds. Only version 3 and later have this message.
+     * An executor asks a storage node to forward all its pieces, or none while blocks are prompt, until it says otherwise. Only version 3 and later
+     * have this message.
      */
-    record PauseForwarding() implements StorageMessage {}
+    record WantForwarding(boolean wanted) implements StorageMessage {}
 
     /**
      * An orderer that will not lead soon asks a storage node to keep its acknowledgements back, or calls that off. It is then

@@ -59,7 +59,7 @@ final class StorageWire {
                                 .map(placed -> pack(
                                         layout -> layout.u8(placed.getKey()).put(placed.getValue())))
                                 .toList()));
-            case StorageMessage.PauseForwarding() -> out.setPauseForwarding(true);
+            case StorageMessage.WantForwarding(var wanted) -> out.setWantForwarding(wanted);
             case StorageMessage.DeferAcknowledgements(var deferred) -> out.setDeferAcknowledgements(deferred);
             case LaneSuspended() -> out.setLaneSuspended(Storage.LaneSuspended.getDefaultInstance());
             case LaneShared(var processes) ->
@@ -92,7 +92,7 @@ final class StorageWire {
             case PIECE_REQUEST -> decodeRequest(in.getPieceRequest());
             case STRIPE_REQUEST -> decodeStripeRequest(in.getStripeRequest());
             case STRIPE_PIECES -> decodeStripe(in.getStripePieces());
-            case PAUSE_FORWARDING -> new StorageMessage.PauseForwarding();
+            case WANT_FORWARDING -> new StorageMessage.WantForwarding(in.getWantForwarding());
             case DEFER_ACKNOWLEDGEMENTS -> new StorageMessage.DeferAcknowledgements(in.getDeferAcknowledgements());
             case LANE_SUSPENDED -> new LaneSuspended();
             case LANE_SHARED -> new LaneShared(in.getLaneShared().getProcesses());

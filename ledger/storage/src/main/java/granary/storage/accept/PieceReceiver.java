@@ -6,17 +6,13 @@ import granary.protocol.chain.ChainSegment;
 import granary.protocol.crypto.Hash;
 import granary.protocol.dispersal.TickPhase;
 import granary.protocol.genesis.ClientId;
-import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
-import granary.protocol.genesis.Principal;
-import granary.protocol.message.StorageMessage.Forwarded;
 import granary.protocol.message.StorageMessage.LaneSuspended;
 import granary.protocol.message.StorageMessage.PiecesOffered;
 import granary.protocol.message.StorageMessage.PiecesWanted;
 import granary.protocol.message.StorageMessage.Store;
 import granary.protocol.port.Clock;
 import granary.protocol.port.Host;
-import granary.protocol.port.Network;
 import granary.protocol.port.NodeIdentity;
 import granary.protocol.verify.Fault;
 import granary.protocol.verify.Rejected;
@@ -27,10 +23,8 @@ import granary.storage.store.BatchKey;
 import granary.storage.store.PieceStore;
 import granary.storage.store.StoredPiece;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 
@@ -40,18 +34,8 @@ import java.util.stream.Collectors;
  * It does so when the last of the {@link ExpectedLanes} has sent its piece, and at the tick's deadline for any others.
  */
 public final class PieceReceiver {
-    /**
-     * While the newest block that a storage node has followed is older than this, it forwards its piece whatever the
-     * piece's number, until the lane has a block's weight unordered. A block reaches a holder four messages after its
-     * date, so this shows messages of about two seconds or more.
-     */
-    private static final long SLOW_CHAIN_MILLIS = 8000;
-
     /** Pieces of this size in all do not wait for the tick, since more could not be forwarded at once. Only a small committee has such large ones. */
     private static final int MAX_WAITING_BYTES = 960 << 10;
-
-    /** An executor that asks for a pause gets no forwarded piece for this long. It asks four times a second, so one request may be lost. */
-    private static final long PAUSE_MILLIS = 600;
 
     private record Arrival(Peer sender, BatchKey key, Store store, boolean forwarded) {}
 
@@ -62,9 +46,9 @@ public final class PieceReceiver {
     private final PieceStore pieceStore;
     private final PieceCache cache;
     private final Acknowledger acknowledger;
+    private final PieceForwarder forwarder;
     private final List<Arrival> arrivals = new ArrayList<>();
     private final ExpectedLanes expectedLanes = new ExpectedLanes();
-    private final Map<NodeId, Long> pausedUntilMillis = new HashMap<>();
     private Clock.Timer deadline = Clock.Timer.NONE;
     private int waitingBytes;
 
@@ -74,7 +58,9 @@ public final class PieceReceiver {
             LaneQuotas quotas,
             PieceStore pieceStore,
             PieceCache cache,
-            Acknowledger acknowledger) {
+            Acknowledger acknowledger,
+            PieceForwarder forwarder) {
+        this.forwarder = forwarder;
         this.identity = identity;
         this.host = host;
         this.quotas = quotas;
@@ -112,10 +98,6 @@ public final class PieceReceiver {
         }
     }
 
-    public void pauseForwardingTo(NodeId executor) {
-        pausedUntilMillis.put(executor, host.clock().steadyMillis() + PAUSE_MILLIS);
-    }
-
     private void take(Peer sender, BatchKey key, Store store) {
         boolean atHalfPace = host.workers().isCrowded();
         long tickMillis = (atHalfPace ? 2 : 1) * identity.epoch().timing().tickMillis();
@@ -125,7 +107,7 @@ public final class PieceReceiver {
         BatchHeader header = store.signedHeader().header();
         quotas.charge(key, header);
         waitingBytes += store.piece().data().length();
-        arrivals.add(new Arrival(sender, key, store, isToBeForwarded(store)));
+        arrivals.add(new Arrival(sender, key, store, forwarder.admits(header.disperser())));
         long tick = TickPhase.ACKNOWLEDGE.tickAt(host.clock().wallMillis(), tickMillis);
         // At half pace a full batch waits for the tick, and the rest of its lane's transactions follow it.
         boolean moreFollows = atHalfPace && header.weight() > BatchHeader.MAX_WEIGHT * 15 / 16;
@@ -149,22 +131,6 @@ public final class PieceReceiver {
         }
     }
 
-    private boolean isToBeForwarded(Store store) {
-        Principal lane = store.signedHeader().header().disperser();
-        if (isChainSlow()) {
-            return quotas.mayForwardWhileSlow(lane);
-        }
-        return identity.verifier().batches().code().isForwarded(store.piece().index()) && quotas.mayForward(lane);
-    }
-
-    /**
-     * While blocks come this late, a round trip for missing pieces could make their seals too old for readers. Every
-     * holder then forwards its piece, so that the honest holders of a certificate are enough.
-     */
-    private boolean isChainSlow() {
-        return host.clock().wallMillis() - pieceStore.followed().timeMillis() > SLOW_CHAIN_MILLIS;
-    }
-
     private void onTick() {
         List<Arrival> signed = takeTrulySigned();
         List<Store> stores = signed.stream().map(Arrival::store).toList();
@@ -175,7 +141,8 @@ public final class PieceReceiver {
             acknowledger.onDurable(stores.stream().map(Store::signedHeader).toList());
         });
         stores.forEach(store -> cache.put(StoredPiece.of(store)));
-        forward(signed.stream().filter(Arrival::forwarded).map(Arrival::store).toList());
+        forwarder.forward(
+                signed.stream().filter(Arrival::forwarded).map(Arrival::store).toList());
     }
 
     /** Takes the arrivals with validly signed headers, except those that the chain has ordered or passed meanwhile. */
@@ -199,25 +166,5 @@ public final class PieceReceiver {
             }
         }
         return signed;
-    }
-
-    /** Every executor would ask for a plain piece once its batch is ordered. This saves them that round trip. */
-    private void forward(List<Store> stores) {
-        var message = new ArrayList<Store>();
-        int bytes = 0;
-        for (Store store : stores) {
-            bytes += store.piece().data().length();
-            if (message.size() < Forwarded.MAX_PIECES && bytes <= Network.MAX_MESSAGE_BYTES / 2) {
-                message.add(store);
-            }
-        }
-        if (!message.isEmpty()) {
-            long nowMillis = host.clock().steadyMillis();
-            List<NodeId> executors = identity.epoch().execution().nodes().stream()
-                    .filter(host.network()::hasRoom)
-                    .filter(executor -> pausedUntilMillis.getOrDefault(executor, nowMillis) <= nowMillis)
-                    .toList();
-            host.network().sendToAll(executors, new Forwarded(message));
-        }
     }
 }

@@ -174,7 +174,7 @@ final class Recording implements Observer {
                 new StorageMessage.Repairing(),
                 new StorageMessage.SealRequest(),
                 new StorageMessage.DeferAcknowledgements(true),
-                new StorageMessage.PauseForwarding(),
+                new StorageMessage.WantForwarding(false),
                 new StorageMessage.Sealed(outcomes.seal()),
                 new OrderingMessage.EchoRequest(1),
                 new OrderingMessage.Echo(1, 0, 1, false),
