@@ -78,11 +78,6 @@ final class LeaderFailureDetector {
         return deadline.millis() / 2;
     }
 
-    boolean hasOneDelayLeft(ViewState viewState) {
-        return viewState.dueMillis != ViewState.NEVER
-                && timer.hasCome(viewState.dueMillis + deadline.millis() - deadline.delayMillis());
-    }
-
     boolean hasVotedIn(NodeId node, long view) {
         return voterActivity.lastViewOf(node) >= view;
     }

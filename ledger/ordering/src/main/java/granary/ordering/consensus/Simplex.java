@@ -145,7 +145,7 @@ public final class Simplex {
         blockSync = new BlockSync(identity, host, timer, tree, backfill, this::adopt, this::step);
         relay = new ParentRelay(identity, host, timer, deadline, activeViews, tree, voteCollector);
         announcer = new NotarizationAnnouncer(identity, host, timer, deadline, tree);
-        collected = new CollectedVotes(identity, host, tree, activeViews, server);
+        collected = new CollectedVotes(identity, host, timer, deadline, tree, activeViews, server);
         broadcaster = new VoteBroadcaster(
                 identity, host.network(), voteSigner, tree, activeViews, collected, this::onOwnVote);
         voter = new Voter(
@@ -273,6 +273,7 @@ public final class Simplex {
         Ancestry tip = tree.tip();
         voter.step(viewState, tip, activeViews.sinceLastNotarized());
         failureDetector.watch(viewState);
+        collected.watch(viewState);
         demand.watch(viewState, timer);
         relay.sendToLeaders(viewState, tip);
         announcer.step();

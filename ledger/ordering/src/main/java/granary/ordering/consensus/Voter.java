@@ -102,7 +102,6 @@ final class Voter {
                 notarizeIfValid(viewState);
             }
             nullifyIfLeaderFailed(viewState, tip);
-            stopCollectingIfLate(viewState);
             resendIfStuck(viewState);
         }
     }
@@ -236,13 +235,6 @@ final class Voter {
         if (voteSigner.allows(nullify) && failureDetector.givesUpOn(viewState, tip)) {
             collected.giveUpOn(viewState);
             castIn(viewState, nullify);
-        }
-    }
-
-    /** Votes that go to all then still arrive before the deadline, whatever the leader does with those that it has. */
-    private void stopCollectingIfLate(ViewState viewState) {
-        if (!viewState.votesGoToAll && viewState.proposal != null && failureDetector.hasOneDelayLeft(viewState)) {
-            collected.giveUpOn(viewState);
         }
     }
 

@@ -1,9 +1,10 @@
 package granary.ordering.vote;
 
-import java.util.Arrays;
 import granary.ordering.chain.BlockTree;
 import granary.ordering.chain.CertificateStore;
 import granary.ordering.view.ActiveViews;
+import granary.ordering.view.DeadlineTimer;
+import granary.ordering.view.ViewDeadline;
 import granary.ordering.view.ViewState;
 import granary.protocol.chain.Block;
 import granary.protocol.chain.Vote;
@@ -20,6 +21,7 @@ import granary.protocol.message.OrderingMessage.Proposal;
 import granary.protocol.port.Host;
 import granary.protocol.port.NodeIdentity;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -37,6 +39,8 @@ public final class CollectedVotes {
     private final NodeId self;
     private final Epoch epoch;
     private final Host host;
+    private final DeadlineTimer timer;
+    private final ViewDeadline deadline;
     private final CertificateStore certificates;
     private final ActiveViews views;
     private final ChainServer server;
@@ -49,16 +53,21 @@ public final class CollectedVotes {
     private final long[] leftOutViews;
 
     private long shortLinksUntilView;
+    private long lastSentMillis;
 
     public CollectedVotes(
             NodeIdentity identity,
             Host host,
+            DeadlineTimer timer,
+            ViewDeadline deadline,
             BlockTree tree,
             ActiveViews views,
             ChainServer server) {
         self = identity.self();
         epoch = identity.epoch();
         this.host = host;
+        this.timer = timer;
+        this.deadline = deadline;
         certificates = tree.certificates();
         this.views = views;
         this.server = server;
@@ -72,22 +81,17 @@ public final class CollectedVotes {
         return epoch.version() >= ProtocolVersions.THIRD;
     }
 
-    /** Whether this node's vote may go to the collectors alone. The next leader shows all that it is alive. */
+    /**
+     * Whether this node's vote may go to the collectors alone. That adds a message delay, which pays only if links are short or
+     * processors scarce. The next leader sends its votes to all, to show that it is alive.
+     */
     public boolean mayCollect(ViewState viewState, Choice choice) {
-        return isWorthCollecting(viewState.view, choice)
+        return choice != Choice.NULLIFY
                 && isCollectable(viewState)
                 && !viewState.votesGoToAll
                 && certificates.finalizedView() >= viewState.view - MAX_OPEN_VIEWS
-                && !leaderAfter(viewState).equals(self);
-    }
-
-    /** Collecting the votes to notarize adds a message delay to every wait. Executors get a finalization no later. */
-    private boolean isWorthCollecting(long view, Choice choice) {
-        return switch (choice) {
-            case NOTARIZE -> view < shortLinksUntilView || host.workers().isCrowded();
-            case FINALIZE -> !Boolean.getBoolean("nofin");
-            case NULLIFY -> false;
-        };
+                && !leaderAfter(viewState).equals(self)
+                && (viewState.view < shortLinksUntilView || host.workers().isCrowded());
     }
 
     /** An idle leader must know whether all have the last finalization, so the votes for an empty block go to all. */
@@ -111,7 +115,28 @@ public final class CollectedVotes {
         host.network().sendToAll(audience, new Cast(vote));
         withheld.removeIf(earlier -> earlier.statement().view() < oldestView);
         withheld.add(vote);
+        lastSentMillis = timer.nowMillis();
+        timer.wakeBy(lastSentMillis + patienceMillis());
         host.monitor().count("votes.collected", 1);
+    }
+
+    /**
+     * Gives up on a collector that is late. Votes that go to all one message delay before the deadline still arrive in time,
+     * whatever the leader does with those that it has.
+     */
+    public void watch(ViewState current) {
+        if (!current.votesGoToAll
+                && current.proposal != null
+                && current.dueMillis != ViewState.NEVER
+                && timer.hasCome(current.dueMillis + 2 * deadline.delayMillis())) {
+            giveUpOn(current);
+        }
+        Vote last = withheld.isEmpty() ? null : withheld.getLast().statement();
+        if (last != null && certificates.lacks(last) && timer.hasCome(lastSentMillis + patienceMillis())) {
+            // The next leaders may be Byzantine too, so the links must be found short again.
+            shortLinksUntilView = 0;
+            views.near(last.view()).ifPresent(this::giveUpOn);
+        }
     }
 
     /** Sends all peers this view's votes and its parent's. Later leaders can then tell who holds the block that they build on. */
@@ -136,8 +161,9 @@ public final class CollectedVotes {
             return;
         }
         leftOutViews[peer.index()] = Math.max(leftOutViews[peer.index()], view);
-        List<Signed<Vote>> unseen =
-                withheld.stream().filter(vote -> vote.statement().view() == view).toList();
+        List<Signed<Vote>> unseen = withheld.stream()
+                .filter(vote -> vote.statement().view() == view)
+                .toList();
         unseen.forEach(vote -> host.network().send(peer, new Cast(vote)));
         if (!unseen.isEmpty() && view < certificates.currentView()) {
             certificates.highest().forEach(certificate -> host.network().send(peer, new Certified(certificate)));
@@ -154,8 +180,9 @@ public final class CollectedVotes {
         if (led == null || !led.leader.equals(self) || led.proposal == null || choice == Choice.NULLIFY) {
             return;
         }
-        if (host.clock().steadyMillis() - led.proposedMillis <= 2 * epoch.timing().delayMillis() / 3) {
-            shortLinksUntilView = led.view + (long) SHORT_LINK_LAPS * epoch.ordering().size();
+        if (timer.nowMillis() - led.proposedMillis <= 2 * epoch.timing().delayMillis() / 3) {
+            shortLinksUntilView =
+                    led.view + (long) SHORT_LINK_LAPS * epoch.ordering().size();
         }
         if (isCollectable(led)) {
             host.network().sendToAll(peers, new Certified(certificate));
@@ -163,6 +190,11 @@ public final class CollectedVotes {
                 epoch.execution().nodes().forEach(server::offerNextBlocks);
             }
         }
+    }
+
+    /** On a crowded machine the links may be long. */
+    private long patienceMillis() {
+        return (host.workers().isCrowded() ? 2 : 1) * deadline.delayMillis();
     }
 
     private NodeId leaderAfter(ViewState viewState) {
