@@ -226,8 +226,7 @@ public final class Simplex {
         switch (message) {
             case Proposed proposal -> onProposal(sender, proposal);
             case Cast(var vote) -> onCast(sender, vote);
-            case Certified(var certificate) ->
-                voteCollector.check(sender, certificate, verified -> onShown(sender, verified));
+            case Certified(var certificate) -> onCertified(sender, certificate);
             case BlockBody(var block) -> onBlockBody(sender, block);
             case History(var segment) -> blockSync.onHistory(sender, segment);
             case CertificatesRequest request -> backfillServer.onCertificatesRequest(sender, request);
@@ -351,12 +350,10 @@ public final class Simplex {
         }
     }
 
-    private void onShown(NodeId sender, Verified<VoteCertificate> verified) {
-        if (collected.isActive() && sender.equals(activeViews.current().leader)) {
-            adoptAndShowLeader(verified);
-        } else {
-            adopt(verified);
-        }
+    /** A collector may keep its certificate from the next leader. */
+    private void onCertified(NodeId sender, VoteCertificate certificate) {
+        boolean isCollected = collected.onCertified(sender, certificate.vote());
+        voteCollector.check(sender, certificate, isCollected ? this::adoptAndShowLeader : this::adopt);
     }
 
     private void onGathered(Verified<VoteCertificate> verified) {

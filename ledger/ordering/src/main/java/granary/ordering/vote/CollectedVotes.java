@@ -22,6 +22,7 @@ import granary.protocol.port.Host;
 import granary.protocol.port.NodeIdentity;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 
 /**
@@ -52,6 +53,9 @@ public final class CollectedVotes {
     /** The last view that each peer gave up on, unless a quorum did. */
     private final long[] leftOutViews;
 
+    /** The leaders that have shown that they collect, by sending a finalization of their own view. */
+    private final BitSet collectors = new BitSet();
+
     private long shortLinksUntilView;
     private long lastSentMillis;
 
@@ -81,25 +85,37 @@ public final class CollectedVotes {
         return epoch.version() >= ProtocolVersions.THIRD;
     }
 
-    /**
-     * Whether this node's vote may go to the collectors alone. That adds a message delay, which pays only if links are short or
-     * processors scarce. The next leader sends its votes to all, to show that it is alive.
-     */
+    /** Whether this node's vote may go to the collectors alone. The next leader sends its votes to all, to show that it is alive. */
     public boolean mayCollect(ViewState viewState, Choice choice) {
         return choice != Choice.NULLIFY
-                && isCollectable(viewState)
+                && collectors.get(viewState.leader.index())
                 && !viewState.votesGoToAll
                 && certificates.finalizedView() >= viewState.view - MAX_OPEN_VIEWS
                 && !leaderAfter(viewState).equals(self)
-                && (viewState.view < shortLinksUntilView || host.workers().isCrowded());
+                && isCollectable(viewState);
     }
 
-    /** An idle leader must know whether all have the last finalization, so the votes for an empty block go to all. */
+    /**
+     * Collecting adds a message delay, which pays only if links are short or processors scarce. An idle leader must know
+     * whether all have the last finalization, so the votes for an empty block go to all.
+     */
     private boolean isCollectable(ViewState viewState) {
         return isActive()
                 && viewState.proposal instanceof Proposal(Block block, var _)
                 && !block.isEmpty()
-                && block.header().parentView() == viewState.view - 1;
+                && block.header().parentView() == viewState.view - 1
+                && (viewState.view < shortLinksUntilView || host.workers().isCrowded());
+    }
+
+    /** Returns whether the sender is the view's collector. One that only seems to collect costs no more than one that stops. */
+    public boolean onCertified(NodeId sender, Vote vote) {
+        if (views.near(vote.view()).filter(led -> led.leader.equals(sender)).isEmpty()) {
+            return false;
+        }
+        if (vote.choice() == Choice.FINALIZE) {
+            collectors.set(sender.index());
+        }
+        return collectors.get(sender.index());
     }
 
     /** A peer that was lately left out gets the vote too, so a run of Byzantine collectors can leave it behind only once. */
@@ -133,9 +149,16 @@ public final class CollectedVotes {
         }
         Vote last = withheld.isEmpty() ? null : withheld.getLast().statement();
         if (last != null && certificates.lacks(last) && timer.hasCome(lastSentMillis + patienceMillis())) {
-            // The next leaders may be Byzantine too, so the links must be found short again.
-            shortLinksUntilView = 0;
-            views.near(last.view()).ifPresent(this::giveUpOn);
+            views.near(last.view()).ifPresent(late -> {
+                // The next leaders may be Byzantine too. But on a crowded machine honest ones are often late.
+                if (host.workers().isCrowded()) {
+                    collectors.clear(late.leader.index());
+                } else {
+                    collectors.clear();
+                    shortLinksUntilView = 0;
+                }
+                giveUpOn(late);
+            });
         }
     }
 

@@ -73,6 +73,18 @@ class CollectedVotesTest extends VoteExchangeTest {
         assertThat(total("parents.relayed") - relayedBefore).isLessThan(10);
     }
 
+    @Test
+    void votesGoToAllAgainOnceTheLinksAreLong() {
+        cluster.world.links().delay(envelope -> envelope.from() == envelope.to() ? 0 : 30);
+        cluster.startLoad();
+        cluster.world.runFor(1000);
+        long collectedBefore = total("votes.collected");
+
+        cluster.world.runFor(5000);
+
+        assertThat(total("votes.collected")).isEqualTo(collectedBefore);
+    }
+
     private long total(String metric) {
         return cluster.orderers().stream()
                 .mapToLong(node -> node.monitor().metric(metric))
@@ -82,7 +94,7 @@ class CollectedVotesTest extends VoteExchangeTest {
     @Override
     Cluster settled() {
         var warm = new Cluster(1, 31);
-        while (warm.view() <= 2 * 31) {
+        while (warm.view() <= 3 * 31) {
             warm.awaitOrdered(warm.offer());
         }
         long height = warm.chain().size();
