@@ -56,7 +56,7 @@ final class ExecutorHistory {
         }
         closed = new ClosedHistory(host, disk.with(ids.layout()), kinds);
         repair = new FileRepair(identity, host, disk, archive, closed.damaged());
-        status = new HistoryStatus(host, genesis.volumes(), closed.damaged(), NEEDED_KINDS);
+        status = new HistoryStatus(host, genesis.volumes(), closed, NEEDED_KINDS);
     }
 
     /** Returns the disk through which all the executor's parts must read. */

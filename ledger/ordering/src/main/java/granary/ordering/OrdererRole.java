@@ -1,8 +1,9 @@
 package granary.ordering;
 
 import granary.ordering.chain.BlockTree;
-import granary.ordering.chain.ChainScrubber;
+import granary.ordering.chain.ChainCheck;
 import granary.ordering.chain.FinalizedChain;
+import granary.ordering.chain.OrdererHistory;
 import granary.ordering.consensus.NewcomerSync;
 import granary.ordering.consensus.Simplex;
 import granary.protocol.chain.VoteCertificate;
@@ -41,17 +42,18 @@ sealed interface OrdererRole {
     /** Applies the rules again, after a change that no message has brought. */
     default void step() {}
 
-    record Seated(Host host, BlockTree tree, Simplex simplex, ChainScrubber scrubber) implements OrdererRole {
+    record Seated(Host host, BlockTree tree, Simplex simplex, OrdererHistory history, ChainCheck check)
+            implements OrdererRole {
         @Override
         public void start() {
             simplex.start();
-            scrubber.start();
+            history.repeat(host, check);
         }
 
         @Override
         public void stop() {
             simplex.stop();
-            scrubber.stop();
+            check.stop();
         }
 
         @Override

@@ -1,7 +1,7 @@
 package granary.ordering;
 
 import granary.ordering.chain.BlockTree;
-import granary.ordering.chain.ChainScrubber;
+import granary.ordering.chain.ChainCheck;
 import granary.ordering.chain.ForkEvidence;
 import granary.ordering.chain.OrdererHistory;
 import granary.ordering.chain.OrderingTable;
@@ -184,7 +184,8 @@ public final class OrderingNode implements NodeMachine {
                         scoped,
                         tree,
                         new Simplex(identity, scoped, disk, tree, voteSigner, evidenceStore, server),
-                        new ChainScrubber(identity.verifier(), scoped, disk, tree.chain()));
+                        history,
+                        new ChainCheck(identity.verifier(), scoped.monitor(), disk, tree.chain()));
             case NEWCOMER -> new OrdererRole.Joining(new NewcomerSync(identity, scoped, disk, tree, voteSigner));
             case LEAVER, RETIRED -> new OrdererRole.Leaving(tree);
         };

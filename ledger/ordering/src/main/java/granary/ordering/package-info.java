@@ -56,7 +56,7 @@
  *   <li><b>Followers and clients:</b> they get one pending request each, and a rate limit ({@code ChainServer}).
  *   <li><b>Its own clock:</b> it decides when to vote, never whether a block is valid.
  *   <li><b>Its own disk:</b> on every start it compares the disk with its vote mark ({@code VoteMarker}), and asks its
- *       peers too whether the disk is old ({@code RollbackCheck}). It keeps reading its old blocks again ({@code ChainScrubber}).
+ *       peers too whether the disk is old ({@code RollbackCheck}). It keeps reading its old blocks again ({@code ChainCheck}).
  * </ul>
  *
  * <h2>Invariants</h2>

@@ -26,15 +26,16 @@ import granary.protocol.port.Host;
 import granary.protocol.port.HostScope;
 import granary.protocol.port.NodeIdentity;
 import granary.protocol.port.NodeMachine;
-import granary.protocol.volume.DatabaseCheck;
-import granary.protocol.volume.StartCheck;
+import granary.protocol.volume.BackgroundPace;
+import granary.protocol.volume.DatabaseScrubber;
+import granary.protocol.volume.StartStatus;
 import granary.storage.accept.AbsenceDetector;
 import granary.storage.accept.StorageReadiness;
 import granary.storage.pack.Packs;
 import granary.storage.pack.VolumeCatalogue;
 import granary.storage.pack.VolumePacker;
+import granary.storage.repair.PieceCheck;
 import granary.storage.repair.PieceRepairer;
-import granary.storage.repair.PieceScrubber;
 import granary.storage.repair.RetentionTracker;
 import granary.storage.repair.SharedRepairRate;
 import granary.storage.repair.VolumeRepairer;
@@ -63,8 +64,8 @@ public final class StorageNode implements NodeMachine {
     private final PieceCache cache = new PieceCache();
     private final PieceServer server;
     private final PieceRepairer repairer;
-    private final PieceScrubber scrubber;
-    private final DatabaseCheck databaseCheck;
+    private final PieceCheck pieceCheck;
+    private final DatabaseScrubber scrubber;
     private final SharedRepairRate repairRate;
     private final VolumeRepairer volumeRepairer;
     private final VolumeCatalogue catalogue;
@@ -103,6 +104,7 @@ public final class StorageNode implements NodeMachine {
                 this::abandonRepairs);
         absence = new AbsenceDetector(identity.epoch(), host.clock(), retention::onAbsence);
         server = new PieceServer(identity.epoch(), host, disk, cache, packs, catalogue, pieceStore::areSyncsWaiting);
+        var pace = new BackgroundPace(host);
         repairRate = new SharedRepairRate(identity, upkeep.host());
         repairer = new PieceRepairer(
                 identity,
@@ -118,14 +120,15 @@ public final class StorageNode implements NodeMachine {
         packer = new VolumePacker(
                 identity,
                 upkeep.host(),
+                pace,
                 disk,
                 packs,
                 catalogue,
                 pieceStore.index(),
                 volumeRepairer,
                 retention::sealedBlock);
-        scrubber = new PieceScrubber(identity, upkeep.host(), disk, pieceStore, retention::findAbsentPieces);
-        databaseCheck = new DatabaseCheck(upkeep.host(), disk, DatabaseCheck.Repairs.NONE);
+        pieceCheck = new PieceCheck(identity, disk, pieceStore, retention::findAbsentPieces);
+        scrubber = new DatabaseScrubber(upkeep.host(), pace, disk, DatabaseScrubber.Repairs.NONE);
         intake = identity.isSeated() ? new EpochIntake(identity, host, pieceStore, cache, readiness) : null;
         hasLeft = identity.role() == Role.LEAVER;
     }
@@ -139,8 +142,8 @@ public final class StorageNode implements NodeMachine {
             withIntake(EpochIntake::acknowledgeStored);
             retention.start();
             repairer.repairMore();
-            databaseCheck.start();
             scrubber.start();
+            scrubber.repeat(upkeep.host(), pieceCheck);
             packer.wake();
         });
     }
@@ -219,10 +222,10 @@ public final class StorageNode implements NodeMachine {
                         NodeStatus.State.CATCHING_UP,
                         pieceStore.followed().height(),
                         "it has left, and only serves its pieces")
-                : StartCheck.amend(
+                : StartStatus.amend(
                         withVolumes(readiness.status()),
                         hasReadAll(),
-                        readiness.hasMetLoss() || catalogue.hasLacked() || databaseCheck.hasMetDamage());
+                        readiness.hasMetLoss() || catalogue.hasLacked() || scrubber.hasMetDamage());
     }
 
     /** It may lack the present epoch's pieces, since under load a newcomer might never catch up with those. */
@@ -240,7 +243,7 @@ public final class StorageNode implements NodeMachine {
     }
 
     private boolean hasReadAll() {
-        return databaseCheck.hasPassed() && packer.hasReadFiles();
+        return scrubber.hasReadAll() && packer.hasReadFiles();
     }
 
     /** A node that lacks a closed volume counts as faulty, although it signs. */

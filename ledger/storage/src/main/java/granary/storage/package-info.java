@@ -17,7 +17,7 @@
  *   <li>The {@code PieceServer} hands pieces to executors, repairing nodes and members, but never to an orderer.
  *   <li>The {@code RetentionTracker} follows the finalized chain. A piece that the chain names stays for good. The
  *       {@code PieceDeleter} deletes any other once a sealed block has passed its expiry. The {@code PieceRepairer} rebuilds those that are {@code MissingPieces}, and the
- *       {@code PieceScrubber} reads them all again, and notices one that is absent, which is then rebuilt.
+ *       {@code PieceCheck} reads them all again, and notices one that is absent, which is then rebuilt.
  *   <li>Once a volume is sealed, the {@code VolumePacker} moves its pieces into a pack, and scrubs and repairs that by the file. A node
  *       that is far behind has the {@code ChainJumper} skip sealed volumes, and the {@code VolumeRepairer} fetch their pieces in bulk.
  *   <li>{@code StorageReadiness} says whether the node may sign, and whether it is ready.

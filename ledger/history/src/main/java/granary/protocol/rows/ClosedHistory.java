@@ -1,9 +1,14 @@
 package granary.protocol.rows;
 
+import granary.protocol.crypto.Hash;
 import granary.protocol.port.Host;
 import granary.protocol.port.Writes;
-import granary.protocol.volume.DatabaseCheck;
+import granary.protocol.volume.BackgroundPace;
+import granary.protocol.volume.DatabaseScrubber;
+import granary.protocol.volume.FileScrubber;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,7 +37,9 @@ public final class ClosedHistory {
     private final Host host;
     private final TieredDisk disk;
     private final List<ClosedRows> kinds;
-    private final DatabaseCheck databaseCheck;
+    private final BackgroundPace pace;
+    private final FileScrubber fileScrubber;
+    private final DatabaseScrubber databaseScrubber;
     private final DamagedFiles damaged;
     private final List<FilingQueue> queues;
     private final List<SetAsideRows> setAside;
@@ -46,8 +53,17 @@ public final class ClosedHistory {
         this.host = host;
         this.disk = disk;
         this.kinds = kinds;
-        databaseCheck = new DatabaseCheck(host, disk.database(), disk);
-        damaged = new DamagedFiles(disk, host.monitor(), databaseCheck);
+        pace = new BackgroundPace(host);
+        damaged = new DamagedFiles(disk, host.monitor());
+        Map<String, Hash> labels =
+                kinds.stream().map(ClosedRows::layout).collect(Collectors.toMap(RowLayout::kind, RowLayout::label));
+        fileScrubber = new FileScrubber(
+                host,
+                pace,
+                disk.database(),
+                new FileInventory(disk.database(), labels),
+                (name, _) -> damaged.add(List.of(name)));
+        databaseScrubber = new DatabaseScrubber(host, pace, disk.database(), disk);
         queues = kinds.stream()
                 .map(kind -> new FilingQueue(host, disk, kind, damaged))
                 .toList();
@@ -59,21 +75,30 @@ public final class ClosedHistory {
 
     public void start() {
         exchangeWithReaders();
-        new CatalogueScrubber(
-                        host,
-                        disk.database(),
-                        damaged,
-                        kinds.stream().map(ClosedRows::layout).toList())
-                .start();
-        databaseCheck.start();
+        fileScrubber.start();
+        databaseScrubber.start();
         setAside.forEach(SetAsideRows::start);
-        new DatabaseScrubber(host, disk).start();
+        databaseScrubber.repeat(host, new ChecksumCheck(disk, host.random()));
         host.clock().every(IDLE_MILLIS, this::exchangeWithReaders);
         host.clock().after(IDLE_MILLIS, () -> takeTurn(0));
     }
 
     public DamagedFiles damaged() {
         return damaged;
+    }
+
+    public DatabaseScrubber databaseScrubber() {
+        return databaseScrubber;
+    }
+
+    /** Whether the files and the database have been read whole since the start, so that all their damage is known. */
+    boolean hasReadAll() {
+        return fileScrubber.hasReadAll() && databaseScrubber.hasReadAll();
+    }
+
+    /** Whether a file or the database has been found damaged since the start, even if it has been repaired. */
+    boolean hasMetDamage() {
+        return damaged.hasHadAny() || databaseScrubber.hasMetDamage();
     }
 
     /** Whether further old rows could fill the disk, as when they are fetched again beside the files of a lost database. */
@@ -116,7 +141,10 @@ public final class ClosedHistory {
                 () -> advance(job, () -> conclude(queue, job, host.clock().steadyMillis() - beganMillis, next)));
     }
 
-    /** Each slice is followed by as long a pause, unless it was stalled, so filing takes half of one background thread. */
+    /**
+     * Each slice is followed by as long a pause, unless it was stalled, so the work takes half of one background thread. A node
+     * that lacks a file counts as faulty, so only plain filing also yields to a crowded machine.
+     */
     private void advance(FilingJob job, Runnable ended) {
         long beganMillis = host.clock().steadyMillis();
         host.workers().runInBackground(job::runSlice, recomputed -> {
@@ -124,7 +152,13 @@ public final class ClosedHistory {
             if (job.ending().isPresent()) {
                 ended.run();
             } else if (recomputed.changes().isEmpty()) {
-                host.clock().after(Math.min(host.clock().steadyMillis() - beganMillis, IDLE_MILLIS), goOn);
+                long tookMillis = host.clock().steadyMillis() - beganMillis;
+                long turnMillis = 0;
+                if (job.purpose() == FilingJob.Purpose.FILE && damaged.count() == 0) {
+                    pace.charge(job.lastSlice(), tookMillis);
+                    turnMillis = pace.waitMillis();
+                }
+                host.clock().after(Math.max(turnMillis, Math.min(tookMillis, IDLE_MILLIS)), goOn);
             } else {
                 disk.write(recomputed, goOn);
             }
@@ -180,6 +214,7 @@ public final class ClosedHistory {
         RowLayout layout = job.kind().layout();
         long number = job.name().number();
         disk.rowsOf(layout).onReplaced();
+        fileScrubber.onReplaced(job.name());
         // Damage that was met in the old file must not be charged to the new one.
         exchangeWithReaders();
         Writes writes = damaged.onFiled(job.name(), new Writes());

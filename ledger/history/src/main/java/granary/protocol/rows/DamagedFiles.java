@@ -6,7 +6,6 @@ import granary.protocol.port.Disk;
 import granary.protocol.port.ImmutableFiles.Name;
 import granary.protocol.port.Monitor;
 import granary.protocol.port.Writes;
-import granary.protocol.volume.DatabaseCheck;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -19,31 +18,18 @@ import java.util.TreeSet;
 public final class DamagedFiles {
     private final Disk disk;
     private final Monitor monitor;
-    private final DatabaseCheck databaseCheck;
     private final Map<String, NavigableSet<Long>> byKind = new TreeMap<>();
     private final NavigableSet<Name> beyondRepair = new TreeSet<>();
-    private boolean allListed;
     private boolean hasHadAny;
 
-    DamagedFiles(Disk disk, Monitor monitor, DatabaseCheck databaseCheck) {
-        this.databaseCheck = databaseCheck;
+    DamagedFiles(Disk disk, Monitor monitor) {
         this.disk = disk;
         this.monitor = monitor;
-        allListed = FileCatalogue.FILED.after(disk, null, 1).isEmpty();
     }
 
-    /** Whether every file that fails the check at the start is among these, and the database has passed its own. */
-    boolean areAllListed() {
-        return allListed && databaseCheck.hasPassed();
-    }
-
-    /** Whether a file or the database has been found damaged since the start, even if it has been repaired. */
-    boolean hasMetDamage() {
-        return hasHadAny || databaseCheck.hasMetDamage();
-    }
-
-    void onAllListed() {
-        allListed = true;
+    /** Whether a file has been found damaged since the start, even if it has been repaired. */
+    boolean hasHadAny() {
+        return hasHadAny;
     }
 
     /** Files of other kinds are ignored, as an index's are once it has been turned off. */

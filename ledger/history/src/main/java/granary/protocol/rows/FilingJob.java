@@ -7,6 +7,7 @@ import granary.protocol.port.DiskDamagedException;
 import granary.protocol.port.ImmutableFiles;
 import granary.protocol.port.UnreadableDataException;
 import granary.protocol.port.Writes;
+import granary.protocol.volume.BackgroundPace.Tally;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -103,6 +104,12 @@ final class FilingJob {
     /** Says what was {@link Ending#WRONG}. */
     String problem() {
         return problem;
+    }
+
+    Tally lastSlice() {
+        var tally = new Tally();
+        tally.addBytes(sliceBytes);
+        return tally;
     }
 
     /** Runs as a task. The rows that it returns must be written before the next slice. */

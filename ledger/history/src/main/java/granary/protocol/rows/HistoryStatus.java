@@ -5,7 +5,7 @@ import granary.protocol.message.NodeStatus;
 import granary.protocol.port.Host;
 import granary.protocol.port.ImmutableFiles;
 import granary.protocol.volume.RepairProgress;
-import granary.protocol.volume.StartCheck;
+import granary.protocol.volume.StartStatus;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableSet;
@@ -15,15 +15,17 @@ import java.util.stream.LongStream;
 /** Adds to a node's status which files await repair, and how long it will take to get all the history that it lacks. */
 public final class HistoryStatus {
     private final Volumes volumes;
+    private final ClosedHistory closed;
     private final DamagedFiles damaged;
     private final List<String> neededKinds;
     private final RepairProgress progress;
     private long missing;
 
     /** The node counts as faulty while a file of one of the needed kinds is damaged. */
-    public HistoryStatus(Host host, Volumes volumes, DamagedFiles damaged, List<String> neededKinds) {
+    public HistoryStatus(Host host, Volumes volumes, ClosedHistory closed, List<String> neededKinds) {
         this.volumes = volumes;
-        this.damaged = damaged;
+        this.closed = closed;
+        damaged = closed.damaged();
         this.neededKinds = neededKinds;
         progress = new RepairProgress(host, "files of history");
     }
@@ -39,12 +41,12 @@ public final class HistoryStatus {
 
     /** Whether no needed file is known to be damaged, and none can have gone while the node was stopped. */
     public boolean isIntact() {
-        return damaged.areAllListed() && !lacksNeededFile();
+        return closed.hasReadAll() && !lacksNeededFile();
     }
 
     /** The layer says whether it has met a loss of its own since the start. */
     public NodeStatus amend(NodeStatus status, boolean hasMetLoss) {
-        return StartCheck.amend(withRepairs(status), damaged.areAllListed(), hasMetLoss || damaged.hasMetDamage());
+        return StartStatus.amend(withRepairs(status), closed.hasReadAll(), hasMetLoss || closed.hasMetDamage());
     }
 
     private boolean lacksNeededFile() {

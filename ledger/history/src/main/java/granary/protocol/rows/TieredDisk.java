@@ -6,7 +6,7 @@ import granary.protocol.port.Disk;
 import granary.protocol.port.ImmutableFiles;
 import granary.protocol.port.VoteMark;
 import granary.protocol.port.Writes;
-import granary.protocol.volume.DatabaseCheck;
+import granary.protocol.volume.DatabaseScrubber;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * A disk whose reads also find the rows that have moved into files. A scan of such rows must stay within one table, and
  * {@link #last} sees only the database, which always has the newest rows.
  */
-public final class TieredDisk implements Disk, DatabaseCheck.Repairs {
+public final class TieredDisk implements Disk, DatabaseScrubber.Repairs {
     private final Disk database;
     private final @Nullable FiledRows[] byTable = new FiledRows[1 << Byte.SIZE];
 

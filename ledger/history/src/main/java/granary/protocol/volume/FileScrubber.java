@@ -1,261 +1,243 @@
 package granary.protocol.volume;
 
+import granary.protocol.codec.Bytes;
 import granary.protocol.codec.Encodable;
 import granary.protocol.codec.LayoutReader;
 import granary.protocol.codec.LayoutWriter;
+import granary.protocol.codec.MalformedException;
 import granary.protocol.port.Disk;
 import granary.protocol.port.Host;
 import granary.protocol.port.ImmutableFiles;
+import granary.protocol.port.ImmutableFiles.Name;
 import granary.protocol.port.UnreadableDataException;
 import granary.protocol.port.Writes;
-import granary.protocol.volume.StartCheck.Depth;
+import granary.protocol.volume.BackgroundPace.Tally;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.LongConsumer;
-import java.util.function.LongSupplier;
-import java.util.stream.LongStream;
+import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the files of one kind that are missing or damaged. It begins with a {@link StartCheck} of them all, and then goes on listing them,
- * and reading every byte against its checksum. It reads faster as the files grow in number, so that a pass never takes a month.
+ * Finds the listed files that are missing or damaged. After a start it reads the end of each, so that a repair need not wait, and then
+ * every byte. From then on it goes on looking for them and reading them slowly, but so that a pass never takes a month.
  */
 public final class FileScrubber {
-    /** The pause between two slices. */
+    /** Where the slow pass has come to, so that a node that restarts often still reaches every file. */
+    public static final Bytes PLACE_KEY = Bytes.wrap(new byte[] {0, 0x22});
+
+    /** After a start, a task opens no further file once it has read this much. */
+    private static final long START_SLICE_BYTES = 64 << 20;
+
+    /** What opening a file counts towards such a slice. */
+    private static final int OPEN_BYTES = 64 << 10;
+
+    /** The pause between two slow slices. */
     private static final long SLICE_MILLIS = 1000;
 
-    /** The least that is read in a slice. */
+    /** The least that is read in a slow slice. */
     private static final int SLICE_BYTES = 1 << 20;
 
-    /** A pass takes at most so many slices, or 20 days, which leaves a third of a month for the reading and for outages. */
+    /** A slow pass takes at most so many slices, or 20 days, which leaves a third of a month for the reading and for outages. */
     private static final long PASS_SLICES = 20 * 86_400;
 
-    /** The least that a file counts towards a slice. */
+    /** The least that a file counts towards a slow slice. */
     private static final int LEAST_FILE_BYTES = 16 << 10;
 
-    /** The pause between complete passes, in slices. Listing goes on meanwhile. */
-    private static final int REST_SLICES = 10;
+    private enum Stage {
+        ENDS,
+        WHOLE_FILES,
+        SLOW
+    }
 
-    /** The numbers that are listed at a time. */
-    private static final int PAGE = 1000;
+    /** The last file that has been read, and how much of the next. */
+    private record Place(@Nullable Name after, long offset) implements Encodable {
+        static final Place START = new Place(null, 0);
 
-    private record Cursor(long number, long offset) implements Encodable {
-        static final Cursor START = new Cursor(0, 0);
+        static Place read(LayoutReader in) {
+            return new Place(in.flag() ? readName(in) : null, in.i64());
+        }
 
-        static Cursor read(LayoutReader in) {
-            return new Cursor(in.i64(), in.i64());
+        private static Name readName(LayoutReader in) {
+            String kind = in.text();
+            long number = in.i64();
+            MalformedException.require(kind.matches("[a-z-]+") && number >= 0, "no file has that name");
+            return new Name(kind, number);
         }
 
         @Override
         public void write(LayoutWriter out) {
-            out.i64(number).i64(offset);
+            out.flag(after != null);
+            if (after != null) {
+                out.text(after.kind()).i64(after.number());
+            }
+            out.i64(offset);
         }
     }
 
-    private record Findings(Cursor next, SortedMap<Long, FileFlaw> flaws) {}
-
-    /** The part of a node that keeps the files. */
-    public interface Owner {
-        /** The files from number 0 to below this must exist. */
-        long count();
-
-        /** Runs as a task, once a pass. Returns false only for contents that are wrong although their checksums hold. */
-        boolean isRight(long number, ImmutableFiles.Reader file);
-
-        /** Is told again and again, until the file has been replaced. */
-        void onFlaw(long number, FileFlaw flaw);
-    }
-
-    private record ChecksumsOnly(LongSupplier expected, LongConsumer lost) implements Owner {
-        @Override
-        public long count() {
-            return expected.getAsLong();
-        }
-
-        @Override
-        public boolean isRight(long number, ImmutableFiles.Reader file) {
-            return true;
-        }
-
-        @Override
-        public void onFlaw(long number, FileFlaw flaw) {
-            lost.accept(number);
-        }
+    /** What one slice has found, and how far it has come. Only its task changes it. */
+    private static final class Slice {
+        final SortedMap<Name, FileFlaw> flaws = new TreeMap<>();
+        long readBytes;
+        boolean endsPass;
     }
 
     private final Host host;
+    private final BackgroundPace pace;
     private final Disk disk;
-    private final ImmutableFiles files;
-    private final byte[] cursorKey;
-    private final String kind;
-    private final Owner owner;
-    private final StartCheck startCheck = new StartCheck();
-    private final Set<Long> replacedDuringSlice = new TreeSet<>();
-    private Cursor cursor = Cursor.START;
-    private long nextToList;
-    private boolean listedAll;
-    private boolean readAll;
-    private int restingSlices;
+    private final ClosedFiles listed;
+    private final BiConsumer<Name, FileFlaw> flawed;
+    private final boolean hadNoFiles;
+    private final Set<Name> replacedDuringSlice = new TreeSet<>();
+    private Stage stage = Stage.ENDS;
 
-    /**
-     * Creates a scrubber that does nothing until it is started.
-     *
-     * @param cursorKey where on the disk the scrubber keeps its place, so that a node that restarts often still reaches every file
-     * @param count says that the files from number 0 to below this must exist
-     * @param lost is told of each that is missing or damaged, again and again until it has been replaced
-     */
-    public FileScrubber(Host host, Disk disk, byte[] cursorKey, String kind, LongSupplier count, LongConsumer lost) {
-        this(host, disk, cursorKey, kind, new ChecksumsOnly(count, lost));
-    }
+    // A slice's task has these fields to itself.
+    private Place place = Place.START;
+    private @Nullable Name lastListed;
+    private long fileCount;
 
-    public FileScrubber(Host host, Disk disk, byte[] cursorKey, String kind, Owner owner) {
+    /** @param flawed is told of a flaw again and again, until the file has been replaced */
+    public FileScrubber(
+            Host host, BackgroundPace pace, Disk disk, ClosedFiles listed, BiConsumer<Name, FileFlaw> flawed) {
         this.host = host;
+        this.pace = pace;
         this.disk = disk;
-        this.cursorKey = cursorKey.clone();
-        this.kind = kind;
-        this.owner = owner;
-        files = disk.files();
+        this.listed = listed;
+        this.flawed = flawed;
+        hadNoFiles = listed.after(null, 1).isEmpty();
     }
 
     public void start() {
-        byte[] stored = disk.get(cursorKey);
-        cursor = stored == null ? Cursor.START : UnreadableDataException.decodeStored(stored, Cursor::read);
-        checkFrom(0, Depth.END);
-    }
-
-    /** Whether every byte has been read since the start, and every flaw reported. */
-    public boolean hasReadAll() {
-        return readAll;
+        byte[] stored = disk.get(PLACE_KEY.array());
+        place = stored == null ? Place.START : UnreadableDataException.decodeStored(stored, Place::read);
+        checkAfterStart();
     }
 
     /** Whether every file that was missing at the start, or whose end is flawed, has been reported. */
     public boolean hasListedAll() {
-        return listedAll;
+        return hadNoFiles || stage != Stage.ENDS;
+    }
+
+    /** Whether every byte has been read since the start, and every flaw reported. */
+    public boolean hasReadAll() {
+        return hadNoFiles || stage == Stage.SLOW;
     }
 
     /** Says that the file has just been published, so that what was found of its predecessor is not reported. */
-    public void onReplaced(long number) {
-        replacedDuringSlice.add(number);
+    public void onReplaced(Name name) {
+        replacedDuringSlice.add(name);
     }
 
-    private void checkFrom(long first, Depth depth) {
-        long expected = owner.count();
-        if (first >= expected && depth == Depth.END) {
-            listedAll = true;
-            checkFrom(0, Depth.WHOLE);
-            return;
-        }
-        if (first >= expected) {
-            readAll = true;
-            host.clock().after(SLICE_MILLIS, this::scrubSlice);
-            return;
-        }
-        replacedDuringSlice.clear();
-        long beganMillis = host.clock().steadyMillis();
-        host.workers().runInBackground(() -> checkSlice(first, expected, depth), findings -> {
-            report(findings);
-            startCheck.reportTo(host.monitor());
-            StartCheck.afterSlice(
-                    host, beganMillis, () -> checkFrom(findings.next().number(), depth));
+    private void checkAfterStart() {
+        long mostBytes = stage == Stage.ENDS ? 1 : Long.MAX_VALUE;
+        pace.run(host, 0, tally -> checkMore(mostBytes, tally), slice -> {
+            report(slice);
+            host.monitor().count(StartStatus.BYTES_METRIC, slice.readBytes);
+            if (slice.endsPass) {
+                stage = stage == Stage.ENDS ? Stage.WHOLE_FILES : Stage.SLOW;
+            }
+            if (stage == Stage.SLOW) {
+                scrubSlowly();
+            } else {
+                checkAfterStart();
+            }
         });
     }
 
-    /** Runs as a task. */
-    private Findings checkSlice(long first, long expected, Depth depth) {
-        var found = new TreeMap<Long, FileFlaw>();
-        long next = first;
-        do {
-            long number = next++;
-            startCheck
-                    .flawOf(files, new ImmutableFiles.Name(kind, number), depth, file -> owner.isRight(number, file))
-                    .ifPresent(flaw -> found.put(number, flaw));
-        } while (!startCheck.endsSlice() && next < expected);
-        return new Findings(new Cursor(next, 0), found);
+    private void scrubSlowly() {
+        Place before = place;
+        pace.run(host, SLICE_MILLIS, this::scrubMore, slice -> {
+            report(slice);
+            if (slice.endsPass) {
+                host.monitor().count("file_scrub_passes", 1);
+            }
+            if (!place.equals(before)) {
+                disk.write(new Writes().put(PLACE_KEY.array(), place.encode()), () -> {});
+            }
+            scrubSlowly();
+        });
     }
 
-    private void report(Findings findings) {
-        findings.flaws().keySet().removeAll(replacedDuringSlice);
-        findings.flaws().forEach(owner::onFlaw);
-    }
-
-    private void scrubSlice() {
-        long expected = owner.count();
+    private void report(Slice slice) {
+        slice.flaws.keySet().removeAll(replacedDuringSlice);
         replacedDuringSlice.clear();
-        if (expected == 0) {
-            host.clock().after(SLICE_MILLIS, this::scrubSlice);
-            return;
-        }
-        long listFrom = nextToList < expected ? nextToList : 0;
-        long listUntil = Math.min(expected, listFrom + PAGE);
-        boolean reads = restingSlices == 0;
-        restingSlices = Math.max(0, restingSlices - 1);
-        Cursor from = cursor;
-        host.workers()
-                .runInBackground(
-                        () -> {
-                            var found = new TreeMap<Long, FileFlaw>();
-                            absent(listFrom, listUntil).forEach(number -> found.put(number, FileFlaw.MISSING));
-                            Cursor next = reads ? readSlice(from, expected, found) : from;
-                            return new Findings(next, found);
-                        },
-                        findings -> {
-                            report(findings);
-                            nextToList = listFrom + PAGE;
-                            if (reads) {
-                                advanceTo(findings.next(), expected);
-                            }
-                            host.clock().after(SLICE_MILLIS, this::scrubSlice);
-                        });
-    }
-
-    private void advanceTo(Cursor next, long expected) {
-        cursor = next;
-        if (next.number() >= expected) {
-            host.monitor().count("file_scrub_passes", 1);
-            cursor = Cursor.START;
-            restingSlices = REST_SLICES;
-        }
-        disk.write(new Writes().put(cursorKey, cursor.encode()), () -> {});
+        slice.flaws.forEach(flawed);
     }
 
     /** Runs as a task. */
-    private List<Long> absent(long from, long until) {
-        var present = new TreeSet<>(files.numbers(kind, from, until));
-        return LongStream.range(from, until)
-                .filter(number -> !present.contains(number))
-                .boxed()
-                .toList();
+    private Slice checkMore(long mostBytes, Tally tally) {
+        var slice = new Slice();
+        List<Name> names = listed.after(lastListed, ClosedFiles.PAGE);
+        int opened = 0;
+        while (opened < names.size() && tally.bytes() + (long) opened * OPEN_BYTES < START_SLICE_BYTES) {
+            Name name = names.get(opened++);
+            listed.flawOf(disk.files(), name, mostBytes, tally).ifPresent(flaw -> slice.flaws.put(name, flaw));
+        }
+        slice.readBytes = tally.bytes();
+        tally.addBytes((long) opened * OPEN_BYTES);
+        slice.endsPass = opened == names.size() && opened < ClosedFiles.PAGE;
+        lastListed = slice.endsPass ? null : names.get(opened - 1);
+        return slice;
     }
 
-    /** Runs as a task. A file gets at most its equal share of a pass, so a large one among many is read several times as fast. */
-    private Cursor readSlice(Cursor from, long expected, Map<Long, FileFlaw> found) {
-        long number = from.number();
-        long offset = from.offset();
-        for (long spent = 0; spent < SLICE_BYTES && number < expected; ) {
-            try (ImmutableFiles.Reader file = files.open(new ImmutableFiles.Name(kind, number))) {
+    /** Runs as a task. */
+    private Slice scrubMore(Tally tally) {
+        var slice = new Slice();
+        if (lastListed == null) {
+            fileCount = listed.count();
+        }
+        if (fileCount > 0) {
+            findMissing(slice.flaws, tally);
+            slice.endsPass = !readMore(slice.flaws, tally);
+        }
+        return slice;
+    }
+
+    private void findMissing(Map<Name, FileFlaw> flaws, Tally tally) {
+        List<Name> names = listed.after(lastListed, ClosedFiles.PAGE);
+        tally.addRows(names.size(), 0);
+        lastListed = names.size() < ClosedFiles.PAGE ? null : names.getLast();
+        names.stream()
+                .collect(Collectors.groupingBy(Name::kind, TreeMap::new, Collectors.toList()))
+                .forEach((kind, ofKind) -> {
+                    long from = ofKind.getFirst().number();
+                    var present = new TreeSet<>(
+                            disk.files().numbers(kind, from, ofKind.getLast().number() + 1));
+                    ofKind.stream()
+                            .filter(name -> !present.contains(name.number()))
+                            .forEach(name -> flaws.put(name, FileFlaw.MISSING));
+                });
+    }
+
+    /** Returns false at the end of a pass. A file gets at most its equal share of a pass, so a large one among many is read faster. */
+    private boolean readMore(Map<Name, FileFlaw> flaws, Tally tally) {
+        for (long spent = 0; spent < SLICE_BYTES; ) {
+            List<Name> next = listed.after(place.after, 1);
+            if (next.isEmpty()) {
+                place = Place.START;
+                return false;
+            }
+            Name name = next.getFirst();
+            try (ImmutableFiles.Reader file = disk.files().open(name)) {
                 long length = file == null ? 0 : file.length();
-                long start = offset < length ? offset : 0;
-                int bytes = Math.clamp(length - start, 1, SLICE_BYTES);
-                boolean sound = file != null && file.read(start, bytes) != null;
-                spent += Math.max(bytes, LEAST_FILE_BYTES)
-                        / (1 + Math.max(length, LEAST_FILE_BYTES) * expected / PASS_SLICES / SLICE_BYTES);
-                offset = start + bytes;
-                if (file == null) {
-                    found.put(number, FileFlaw.MISSING);
-                } else if (!sound) {
-                    found.put(number, FileFlaw.DAMAGED);
-                } else if (start == 0 && !owner.isRight(number, file)) {
-                    found.put(number, FileFlaw.WRONG);
+                long offset = place.offset < length ? place.offset : 0;
+                int bytes = Math.clamp(length - offset, 1, SLICE_BYTES);
+                if (file == null || file.read(offset, bytes) == null) {
+                    flaws.put(name, file == null ? FileFlaw.MISSING : FileFlaw.DAMAGED);
+                } else if (offset == 0 && !listed.isOwn(name, file)) {
+                    flaws.put(name, FileFlaw.WRONG);
                 }
-                if (!sound || offset == length) {
-                    number++;
-                    offset = 0;
-                }
+                boolean goesOn = !flaws.containsKey(name) && offset + bytes < length;
+                place = goesOn ? new Place(place.after, offset + bytes) : new Place(name, 0);
+                long speedUp = 1 + Math.max(length, LEAST_FILE_BYTES) * fileCount / PASS_SLICES / SLICE_BYTES;
+                spent += Math.ceilDiv(Math.max(bytes, LEAST_FILE_BYTES), speedUp);
+                tally.addBytes(Math.max(bytes, LEAST_FILE_BYTES));
             }
         }
-        return new Cursor(number, offset);
+        return true;
     }
 }

@@ -1,6 +1,7 @@
 /**
- * What all layers share for keeping closed volumes in {@link granary.protocol.port.ImmutableFiles}: the {@code FileScrubber}
- * finds the files that are missing or damaged, and {@code RepairProgress} tells the operator how long their repair will take.
+ * What all layers share for looking after what they store. The {@code FileScrubber} reads a node's {@code ClosedFiles}, and the
+ * {@code DatabaseScrubber} its database, both at the node's one {@code BackgroundPace}. {@code RepairProgress} tells the operator how
+ * long a repair will take.
  */
 @NullMarked
 package granary.protocol.volume;

@@ -37,7 +37,7 @@ public final class OrdererHistory implements ClosedChain.Owner {
         batchLifetimeMillis = genesis.timing().batchLifetimeMillis();
         closed = new ClosedHistory(
                 host, disk, List.of(new ClosedChain(layout(genesis.network(), genesis.volumes()), disk, this)));
-        status = new HistoryStatus(host, genesis.volumes(), closed.damaged(), List.of(ClosedChain.KIND));
+        status = new HistoryStatus(host, genesis.volumes(), closed, List.of(ClosedChain.KIND));
     }
 
     /** Returns the disk through which all the orderer's parts must read. */
@@ -61,6 +61,11 @@ public final class OrdererHistory implements ClosedChain.Owner {
     public void start() {
         closed.start();
         host.clock().every(STATUS_MILLIS, () -> status.update(chain.missingBlocks()));
+    }
+
+    /** Verifies the stored chain again and again, until the scope is closed. */
+    public void repeat(Host scope, ChainCheck check) {
+        closed.databaseScrubber().repeat(scope, check);
     }
 
     public boolean isIntact() {

@@ -1,21 +1,27 @@
 package granary.storage.pack;
 
+import granary.protocol.crypto.Hash;
 import granary.protocol.port.Disk;
 import granary.protocol.port.DiskHeader;
 import granary.protocol.port.DiskInventory;
 import granary.protocol.port.ImmutableFiles;
-import granary.protocol.volume.StartCheck;
+import granary.protocol.port.ImmutableFiles.Name;
+import granary.protocol.volume.ClosedFiles;
 import java.util.List;
+import java.util.function.LongPredicate;
+import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** Reads a stopped storage node's packs and proof files, for an operator to inspect. */
-public final class PackInventory {
-
+/**
+ * Lists a seat's packs and proof files, volume by volume. They follow from the {@link VolumeCatalogue}, and need no row each.
+ *
+ * @param included leaves out closed volumes that need have no files
+ */
+public record PackInventory(Hash network, int seat, LongSupplier closed, LongPredicate included)
+        implements ClosedFiles {
     /** An inspection names at most so many missing or damaged packs and proof files. */
     private static final int MAX_NAMED = 100;
-
-    private PackInventory() {}
 
     public static List<DiskInventory.Item> of(Disk disk) {
         var volumes = VolumeCatalogue.Stored.on(disk);
@@ -31,18 +37,38 @@ public final class PackInventory {
     public static List<String> flawsOn(Disk disk) {
         var volumes = VolumeCatalogue.Stored.on(disk);
         DiskHeader.Owner owner = DiskHeader.ownerOf(disk).orElseThrow();
-        return LongStream.range(0, volumes.closed())
-                .filter(volume -> !volumes.unpacked().contains(volume))
-                .boxed()
-                .flatMap(volume ->
-                        Stream.of(Packs.PACK, Packs.PROOFS).map(kind -> new ImmutableFiles.Name(kind, volume)))
-                .flatMap(name -> StartCheck.flawInWhole(
-                        disk.files(),
-                        name,
-                        file -> Packs.isOf(file, owner.network(), owner.node().index(), name.number()))
-                        .map(flaw -> "file " + name.number() + " of the " + name.kind() + " is " + flaw.inWords())
-                        .stream())
+        return new PackInventory(
+                        owner.network(),
+                        owner.node().index(),
+                        volumes::closed,
+                        volume -> !volumes.unpacked().contains(volume))
+                .describeFlaws(disk.files())
                 .limit(MAX_NAMED)
                 .toList();
+    }
+
+    static List<Name> namesOf(long volume) {
+        return List.of(new Name(Packs.PACK, volume), new Name(Packs.PROOFS, volume));
+    }
+
+    @Override
+    public List<Name> after(@Nullable Name last, int limit) {
+        return LongStream.range(last == null ? 0 : last.number(), closed.getAsLong())
+                .filter(included)
+                .boxed()
+                .flatMap(volume -> namesOf(volume).stream())
+                .filter(name -> last == null || name.number() > last.number() || name.compareTo(last) > 0)
+                .limit(limit)
+                .toList();
+    }
+
+    @Override
+    public boolean isOwn(Name name, ImmutableFiles.Reader file) {
+        return Packs.isOf(file, network, seat, name.number());
+    }
+
+    @Override
+    public String describe(Name name) {
+        return "file " + name.number() + " of the " + name.kind();
     }
 }

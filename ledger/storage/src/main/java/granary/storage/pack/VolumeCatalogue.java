@@ -55,7 +55,9 @@ public final class VolumeCatalogue {
     private final Monitor monitor;
     private final Disk disk;
     private final Packs packs;
-    private long closed;
+    /** The scrubber's tasks read this. */
+    private volatile long closed;
+
     private NumberRanges unpacked;
     private NumberRanges absent;
     private NumberRanges damaged;
@@ -101,7 +103,7 @@ public final class VolumeCatalogue {
     /** The blocks above this height were sealed by retired keys. Their volumes are built again when they truly close. */
     public void reopenAbove(long height, Writes writes) {
         var reopened = NumberRanges.of(volumes.closedAt(height), closed);
-        closed -= reopened.size();
+        closed = Math.min(closed, volumes.closedAt(height));
         unpacked = unpacked.minus(reopened);
         absent = absent.minus(reopened);
         damaged = damaged.minus(reopened);
@@ -198,7 +200,7 @@ public final class VolumeCatalogue {
 
     private NumberRanges closeThrough(long sealedHeight) {
         var newly = NumberRanges.of(closed, volumes.closedAt(sealedHeight));
-        closed += newly.size();
+        closed = Math.max(closed, volumes.closedAt(sealedHeight));
         return newly;
     }
 

@@ -6,19 +6,15 @@ import granary.protocol.genesis.Peer;
 import granary.protocol.message.ChainMessage;
 import granary.protocol.port.Disk;
 import granary.protocol.port.Host;
-import granary.protocol.port.ImmutableFiles;
 import granary.protocol.port.NodeIdentity;
 import granary.protocol.port.Writes;
-import granary.protocol.volume.FileFlaw;
+import granary.protocol.volume.BackgroundPace;
 import granary.protocol.volume.FileScrubber;
 import granary.protocol.volume.RepairProgress;
 import granary.storage.store.PieceIndex;
-import granary.storage.store.StorageTable;
 import java.util.ArrayList;
-import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,14 +45,12 @@ public final class VolumePacker {
     private final VolumeCatalogue catalogue;
     private final Supplier<BlockHeader> sealed;
     private final PackedPieceSweeper sweeper;
-    private final List<FileScrubber> scrubbers;
+    private final FileScrubber scrubber;
     private final RepairProgress progress;
     private @Nullable VolumeBuild build;
     private PackWriter.Outcome lastOutcome = PackWriter.Outcome.DONE;
     private int reopeningsAtBegin;
     private boolean started;
-    private boolean hasListedFiles;
-    private boolean hasReadFiles;
     private boolean hasSweptAll;
     private boolean busy;
     private boolean hadWork;
@@ -70,6 +64,7 @@ public final class VolumePacker {
     public VolumePacker(
             NodeIdentity identity,
             Host host,
+            BackgroundPace pace,
             Disk disk,
             Packs packs,
             VolumeCatalogue catalogue,
@@ -89,23 +84,19 @@ public final class VolumePacker {
                 new PackingPace(identity.genesis(), catalogue, host));
         sweeper = new PackedPieceSweeper(host, disk, packs, catalogue, index);
         progress = new RepairProgress(host, "volumes");
-        scrubbers = Stream.of(Packs.PACK, Packs.PROOFS)
-                .map(kind -> new FileScrubber(
-                        host,
-                        disk,
-                        StorageTable.SCRUBBED.key(out -> out.text(kind)),
-                        kind,
-                        new ScrubbedPacks(packs, catalogue)))
-                .toList();
-        hasListedFiles = catalogue.closed() == 0;
-        hasReadFiles = hasListedFiles;
+        scrubber = new FileScrubber(
+                host,
+                pace,
+                disk,
+                new PackInventory(packs.network, packs.seat, catalogue::closed, _ -> true),
+                (name, flaw) -> catalogue.report(name.number(), flaw));
     }
 
     /** Call this when the node starts, and whenever a volume may have closed. A ledger without one needs no timer. */
     public void wake() {
         if (!started && catalogue.closed() > 0) {
             started = true;
-            scrubbers.forEach(FileScrubber::start);
+            scrubber.start();
             host.clock().every(REVIEW_MILLIS, this::review);
         }
         if (started) {
@@ -127,7 +118,7 @@ public final class VolumePacker {
 
     /** Whether the node has checked all its files since it started. */
     public boolean hasReadFiles() {
-        return hasReadFiles;
+        return scrubber.hasReadAll();
     }
 
     /** Whether the node is known to lack a closed volume with a block up to this height. */
@@ -171,8 +162,6 @@ public final class VolumePacker {
             build.abandon();
         }
         measure();
-        hasListedFiles |= scrubbers.stream().allMatch(FileScrubber::hasListedAll);
-        hasReadFiles |= scrubbers.stream().allMatch(FileScrubber::hasReadAll);
         long nowMillis = host.clock().steadyMillis();
         NumberRanges waiting = catalogue.toBuild();
         if (!hadWork && !waiting.isEmpty()) {
@@ -180,12 +169,12 @@ public final class VolumePacker {
             stallMillis = LEAST_STALL_MILLIS;
         }
         hadWork = !waiting.isEmpty();
-        if (hasListedFiles && !hadWork && !hasSweptAll) {
+        if (scrubber.hasListedAll() && !hadWork && !hasSweptAll) {
             // The last incarnation may have died between publishing a pack and deleting its pieces.
             hasSweptAll = true;
             sweeper.sweepNewestRun();
         }
-        if (hasListedFiles
+        if (scrubber.hasListedAll()
                 && hadWork
                 && !busy
                 && nowMillis >= retryFromMillis
@@ -254,7 +243,7 @@ public final class VolumePacker {
         if (outcome == PackWriter.Outcome.DONE && !isAnchorStale()) {
             host.monitor().count(catalogue.unpacked().contains(volume) ? "volumes_packed" : "volumes_repaired", 1);
             retryMillis = LEAST_RETRY_MILLIS;
-            scrubbers.forEach(scrubber -> scrubber.onReplaced(volume));
+            PackInventory.namesOf(volume).forEach(scrubber::onReplaced);
             catalogue.onPacked(volume);
             sweeper.sweepAround(volume);
         } else {
@@ -267,22 +256,5 @@ public final class VolumePacker {
             retryMillis = Math.min(2 * retryMillis, MOST_RETRY_MILLIS);
         }
         review();
-    }
-
-    private record ScrubbedPacks(Packs packs, VolumeCatalogue catalogue) implements FileScrubber.Owner {
-        @Override
-        public long count() {
-            return catalogue.closed();
-        }
-
-        @Override
-        public boolean isRight(long volume, ImmutableFiles.Reader file) {
-            return Packs.isOf(file, packs.network, packs.seat, volume);
-        }
-
-        @Override
-        public void onFlaw(long volume, FileFlaw flaw) {
-            catalogue.report(volume, flaw);
-        }
     }
 }

@@ -28,7 +28,7 @@ public enum StorageTable {
     FOLLOWED(5),
     /** One record, which exists from when a loss is noticed until it is repaired. */
     LOSS(6),
-    /** Where the {@link granary.storage.repair.PieceScrubber} resumes, and the scrubber of each kind of file. */
+    /** Where the {@link granary.storage.repair.PieceCheck} resumes. */
     SCRUBBED(7),
     /** The {@link PieceIndex}: a running number to the {@link BatchKey} of a piece that is kept for good. */
     INDEX(8),

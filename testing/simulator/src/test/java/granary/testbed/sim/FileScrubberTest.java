@@ -5,11 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
 import granary.protocol.message.Message;
+import granary.protocol.port.ImmutableFiles;
 import granary.protocol.port.ImmutableFiles.Name;
 import granary.protocol.port.Machine;
+import granary.protocol.volume.BackgroundPace;
+import granary.protocol.volume.ClosedFiles;
 import granary.protocol.volume.FileScrubber;
+import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class FileScrubberTest {
@@ -20,8 +26,23 @@ class FileScrubberTest {
     private long count;
     private final SimNode node = world.start(
             NodeId.storage(0),
-            (_, host, disk) ->
-                    new Scrubbing(new FileScrubber(host, disk, new byte[] {1}, KIND, () -> count, lost::add)));
+            (_, host, disk) -> new Scrubbing(new FileScrubber(
+                    host, new BackgroundPace(host), disk, new Numbered(), (name, _) -> lost.add(name.number()))));
+
+    private final class Numbered implements ClosedFiles {
+        @Override
+        public List<Name> after(@Nullable Name last, int limit) {
+            return LongStream.range(last == null ? 0 : last.number() + 1, count)
+                    .limit(limit)
+                    .mapToObj(number -> new Name(KIND, number))
+                    .toList();
+        }
+
+        @Override
+        public boolean isOwn(Name name, ImmutableFiles.Reader file) {
+            return true;
+        }
+    }
 
     private record Scrubbing(FileScrubber scrubber) implements Machine {
         @Override

@@ -10,6 +10,7 @@ import granary.protocol.message.NodeStatus;
 import granary.protocol.port.Disk;
 import granary.protocol.port.ImmutableFiles.Name;
 import granary.protocol.port.Writes;
+import granary.protocol.volume.FileScrubber;
 import granary.storage.StorageInventory;
 import granary.storage.pack.Packs;
 import granary.storage.store.StorageTable;
@@ -387,8 +388,7 @@ class PacksTest {
                             .toArray());
         }
         node.markFaulty();
-        node.disk()
-                .tamper(new Writes().put(StorageTable.SCRUBBED.key(out -> out.text(kind)), new byte[2 * Long.BYTES]));
+        node.disk().tamper(new Writes().delete(FileScrubber.PLACE_KEY.array()));
         files.rot(name, offset);
 
         node.start();

@@ -3,10 +3,11 @@ package granary.storage.repair;
 import granary.protocol.batch.BatchCode;
 import granary.protocol.codec.Bytes;
 import granary.protocol.port.Disk;
-import granary.protocol.port.Host;
 import granary.protocol.port.NodeIdentity;
 import granary.protocol.port.UnreadableDataException;
-import granary.protocol.port.Writes;
+import granary.protocol.volume.BackgroundPace.Tally;
+import granary.protocol.volume.DatabaseScrubber;
+import granary.protocol.volume.DatabaseScrubber.Checked;
 import granary.storage.store.BatchKey;
 import granary.storage.store.PieceIndex;
 import granary.storage.store.PieceStore;
@@ -14,6 +15,7 @@ import granary.storage.store.StorageTable;
 import granary.storage.store.StoredPiece;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * names, so it also finds one that is absent, which is then rebuilt. A piece that passes the store's own checks and fails here may show a bug
  * in this code, so the node stops and keeps its data.
  */
-public final class PieceScrubber {
+public final class PieceCheck implements DatabaseScrubber.Check {
     /** How much is checked at a time. With one slice a second, a day's 3 GB of pieces takes under two hours. */
     private static final int SLICE_BYTES = 512_000;
 
@@ -35,64 +37,49 @@ public final class PieceScrubber {
     /** The pause between complete passes, in batch lifetimes. */
     private static final int REST_LIFETIMES = 10;
 
-    private sealed interface Slice {}
-
     /** Where the pieces and the index ended when the pass began. Under load both grow faster than they are read. */
     private record Ends(Bytes pieces, Bytes index) {}
 
-    private record GoOn(Bytes from, Ends ends) implements Slice {}
-
-    private record EndOfPass(boolean foundAbsence) implements Slice {}
-
     private final NodeIdentity identity;
-    private final Host host;
     private final Disk disk;
     private final PieceStore pieceStore;
     private final Runnable absent;
 
+    /** Is null between passes. */
+    private @Nullable Ends endsOfPass;
+
     /** @param absent is told that a piece has vanished, and must begin the index afresh */
-    public PieceScrubber(NodeIdentity identity, Host host, Disk disk, PieceStore pieceStore, Runnable absent) {
+    public PieceCheck(NodeIdentity identity, Disk disk, PieceStore pieceStore, Runnable absent) {
         this.absent = absent;
         this.identity = identity;
-        this.host = host;
         this.disk = disk;
         this.pieceStore = pieceStore;
     }
 
-    /** Resumes where the last incarnation stopped, or a node that restarts often would never reach its newer pieces. */
-    public void start() {
-        byte[] stored = disk.get(StorageTable.SCRUBBED.first());
-        scrubAfter(SLICE_MILLIS, stored == null ? startOfPass() : stored, null);
+    @Override
+    public byte[] placeKey() {
+        return StorageTable.SCRUBBED.first();
     }
 
-    private byte[] startOfPass() {
+    @Override
+    public String metric() {
+        return "scrub_passes";
+    }
+
+    @Override
+    public byte[] firstPlace() {
         return StorageTable.PIECES.key(out -> out.i64(pieceStore.followed().timeMillis()));
     }
 
-    private void scrubAfter(long delayMillis, byte[] from, @Nullable Ends ends) {
-        host.clock()
-                .after(
-                        delayMillis,
-                        () -> host.workers()
-                                .runInBackground(
-                                        () -> checkSlice(from, ends == null ? presentEnds() : ends), this::onChecked));
+    @Override
+    public long pauseMillis(byte[] place, boolean followsPass) {
+        return followsPass ? REST_LIFETIMES * identity.epoch().timing().batchLifetimeMillis() : SLICE_MILLIS;
     }
 
-    private void onChecked(Slice slice) {
-        if (slice instanceof EndOfPass(boolean foundAbsence) && foundAbsence) {
-            absent.run();
-        }
-        byte[] next = slice instanceof GoOn more ? more.from().array() : startOfPass();
-        long restMillis = REST_LIFETIMES * identity.epoch().timing().batchLifetimeMillis();
-        if (slice instanceof EndOfPass) {
-            host.monitor().count("scrub_passes", 1);
-        }
-        disk.write(
-                new Writes().put(StorageTable.SCRUBBED.first(), next),
-                () -> scrubAfter(
-                        slice instanceof EndOfPass ? restMillis : SLICE_MILLIS,
-                        next,
-                        slice instanceof GoOn more ? more.ends() : null));
+    @Override
+    public Function<Tally, Checked> sliceFrom(byte[] place) {
+        Ends known = endsOfPass;
+        return tally -> checkSlice(place, known == null ? presentEnds() : known, tally);
     }
 
     /** Runs as a task. */
@@ -106,7 +93,7 @@ public final class PieceScrubber {
     }
 
     /** Runs as a task. */
-    private Slice checkSlice(byte[] from, Ends ends) {
+    private Checked checkSlice(byte[] from, Ends ends, Tally tally) {
         byte[] next = from;
         int bytes = 0;
         while (bytes < SLICE_BYTES && Arrays.compareUnsigned(next, StorageTable.PIECES.end()) < 0) {
@@ -122,12 +109,21 @@ public final class PieceScrubber {
             PieceIndex.Found found =
                     Arrays.compareUnsigned(next, ends.index().array()) < 0 ? PieceIndex.read(disk, next) : null;
             if (!(found instanceof PieceIndex.Listed listed)) {
-                return new EndOfPass(found != null);
+                tally.addBytes(bytes);
+                return Checked.endOfPass().then(() -> endPass(found != null));
             }
             bytes += listed.stored() == null ? MIN_COST_BYTES : check(listed.batch(), listed.stored());
             next = listed.next().array();
         }
-        return new GoOn(Bytes.wrap(next), ends);
+        tally.addBytes(bytes);
+        return Checked.upTo(next).then(() -> endsOfPass = ends);
+    }
+
+    private void endPass(boolean foundAbsence) {
+        endsOfPass = null;
+        if (foundAbsence) {
+            absent.run();
+        }
     }
 
     /** Returns what the piece counts towards a slice. */
