@@ -103,7 +103,7 @@ public final class StorageNode implements NodeMachine {
                 this::onFollowed,
                 this::abandonRepairs);
         absence = new AbsenceDetector(identity.epoch(), host.clock(), retention::onAbsence);
-        server = new PieceServer(identity.epoch(), host, disk, cache, packs, catalogue, pieceStore::areSyncsWaiting);
+        server = new PieceServer(identity, host, disk, cache, packs, catalogue, pieceStore::areSyncsWaiting);
         var pace = new BackgroundPace(host);
         repairRate = new SharedRepairRate(identity, upkeep.host());
         repairer = new PieceRepairer(
@@ -115,6 +115,7 @@ public final class StorageNode implements NodeMachine {
                 readiness,
                 evidenceStore,
                 repairRate,
+                pace,
                 retention::review);
         volumeRepairer = new VolumeRepairer(identity, upkeep.host(), repairRate, evidenceStore);
         packer = new VolumePacker(

@@ -30,6 +30,7 @@ import granary.testkit.Slow;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -352,12 +353,30 @@ class ClosedHistoryTest {
         var aged = new AgedLayer(Volumes.STANDARD.blocks(), 3);
         aged.layer.setLoad(0);
         aged.world.runFor(400_000);
-        aged.world.links().drop(envelope -> envelope.carries(ChainMessage.Ancestors.class));
+        SimNetwork.Rule noAncestors =
+                aged.world.links().drop(envelope -> envelope.carries(ChainMessage.Ancestors.class));
 
         aged.node.disk().rot(aged.earlyKey(RESULTS));
 
-        aged.world.runUntil(() -> !aged.node.disk().hasRot(), 130_000);
+        var lastHeight = new AtomicLong();
+        aged.world.runUntil(
+                () -> {
+                    lastHeight.accumulateAndGet(aged.node.height(), Math::max);
+                    return !aged.node.disk().hasRot();
+                },
+                130_000);
         assertThat(SalvagedBlocks.areOn(aged.node.disk().inspect())).isTrue();
+        // Its peers give it no block that it had run, and only those that have become final since.
+        noAncestors.lift();
+        aged.world.links().rewrite(sent -> switch (sent.message()) {
+            case ChainMessage.AncestorsRequest(long from, long through) ->
+                through <= lastHeight.get()
+                        ? null
+                        : new ChainMessage.AncestorsRequest(Math.max(from, lastHeight.get() + 1), through);
+            case ChainMessage.Ancestors(var segment)
+            when segment.blocks().getFirst().height() <= lastHeight.get() -> null;
+            default -> sent.message();
+        });
         aged.world.runUntil(aged.node::isUp);
         aged.assertHoldsEverything(aged.node);
     }

@@ -75,12 +75,19 @@ public final class ClosedHistory {
 
     public void start() {
         exchangeWithReaders();
-        fileScrubber.start();
         databaseScrubber.start();
-        setAside.forEach(SetAsideRows::start);
         databaseScrubber.repeat(host, new ChecksumCheck(disk, host.random()));
         host.clock().every(IDLE_MILLIS, this::exchangeWithReaders);
-        host.clock().after(IDLE_MILLIS, () -> takeTurn(0));
+        startAfterListing(setAside);
+    }
+
+    private void startAfterListing(List<SetAsideRows> left) {
+        if (left.isEmpty()) {
+            fileScrubber.start();
+            host.clock().after(IDLE_MILLIS, () -> takeTurn(0));
+        } else {
+            left.getFirst().start(() -> startAfterListing(left.subList(1, left.size())));
+        }
     }
 
     public DamagedFiles damaged() {

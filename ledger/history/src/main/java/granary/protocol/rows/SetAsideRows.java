@@ -20,6 +20,8 @@ final class SetAsideRows {
     /** The longest such pause. A bad sector can hold up its disk for seconds. */
     private static final long MOST_PAUSE_MILLIS = 86_400_000;
 
+    private record Survey(Writes listing, boolean hasAside) {}
+
     private final Host host;
     private final Disk database;
     private final RowLayout layout;
@@ -40,20 +42,29 @@ final class SetAsideRows {
         files.setAside(name, earlier.isEmpty() ? 0 : Math.toIntExact(earlier.getLast() + 1 - from));
     }
 
-    /** Lists the files that have outlived their database. Filing must not begin before this. */
-    void start() {
+    /** Lists the files that have outlived their database. Filing must wait for that, but no start does, since it takes longer with age. */
+    void start(Runnable listed) {
+        host.workers().runInBackground(this::survey, found -> {
+            if (found.hasAside()) {
+                readSoon();
+            }
+            if (found.listing().changes().isEmpty()) {
+                listed.run();
+            } else {
+                database.write(found.listing(), listed);
+            }
+        });
+    }
+
+    /** Runs as a task. */
+    private Survey survey() {
         var unlisted = new TreeSet<>(numbersOf(layout.kind()));
         FileCatalogue.FILED
                 .between(database, layout.kind(), 0, Long.MAX_VALUE, Integer.MAX_VALUE)
                 .forEach(name -> unlisted.remove(name.number()));
-        if (!unlisted.isEmpty()) {
-            var writes = new Writes();
-            unlisted.forEach(number -> FileCatalogue.FILED.add(writes, layout.nameOf(number)));
-            database.write(writes, () -> {});
-        }
-        if (!numbersOf(asideKind()).isEmpty()) {
-            readSoon();
-        }
+        var listing = new Writes();
+        unlisted.forEach(number -> FileCatalogue.FILED.add(listing, layout.nameOf(number)));
+        return new Survey(listing, !numbersOf(asideKind()).isEmpty());
     }
 
     void readSoon() {

@@ -48,6 +48,9 @@ public final class FileScrubber {
     /** The least that a file counts towards a slow slice. */
     private static final int LEAST_FILE_BYTES = 16 << 10;
 
+    /** The slices between two slow passes. Those only look for missing files. */
+    private static final int REST_SLICES = 10;
+
     private enum Stage {
         ENDS,
         WHOLE_FILES,
@@ -99,6 +102,7 @@ public final class FileScrubber {
     private Place place = Place.START;
     private @Nullable Name lastListed;
     private long fileCount;
+    private int restingSlices;
 
     /** @param flawed is told of a flaw again and again, until the file has been replaced */
     public FileScrubber(
@@ -192,7 +196,8 @@ public final class FileScrubber {
         }
         if (fileCount > 0) {
             findMissing(slice.flaws, tally);
-            slice.endsPass = !readMore(slice.flaws, tally);
+            slice.endsPass = restingSlices == 0 && !readMore(slice.flaws, tally);
+            restingSlices = slice.endsPass ? REST_SLICES : Math.max(0, restingSlices - 1);
         }
         return slice;
     }

@@ -29,11 +29,9 @@ final class BulkFetch implements Request {
     /** After so many timeouts a fetch of many batches gives up those that are left. Every storage node has been asked by then. */
     private static final int MAX_TIMEOUTS = 4;
 
-    /** The shortest wait for the pieces of many batches before more storage nodes are asked. A hedge triples their bytes. */
-    private static final long MIN_TIMEOUT_MILLIS = 200;
-
     private final Host host;
     private final int holders;
+    private final long leastTimeoutMillis;
     private final List<WantedBatch> batches;
     private final StripeRequest request;
     private final Consumer<List<FetchedBatch>> fetched;
@@ -53,10 +51,12 @@ final class BulkFetch implements Request {
             Requester requester,
             Committee storage,
             long number,
+            long leastTimeoutMillis,
             List<WantedBatch> batches,
             Consumer<List<FetchedBatch>> fetched,
             Consumer<List<WantedBatch>> ended) {
         this.host = host;
+        this.leastTimeoutMillis = leastTimeoutMillis;
         this.batches = batches;
         this.fetched = fetched;
         this.ended = ended;
@@ -100,7 +100,7 @@ final class BulkFetch implements Request {
 
     @Override
     public long leastTimeoutMillis() {
-        return MIN_TIMEOUT_MILLIS;
+        return leastTimeoutMillis;
     }
 
     @Override

@@ -65,6 +65,12 @@ public final class PieceFetcher {
     /** A fetcher that a transfer waits for asks again once no storage node has answered anything for this long. A full link would have brought some answer. */
     private static final long SILENCE_MILLIS = 1500;
 
+    /** The shortest wait for the pieces of many batches before more storage nodes are asked. A hedge triples their bytes. */
+    private static final long BULK_TIMEOUT_MILLIS = 200;
+
+    /** The same for batches that nobody waits for. */
+    private static final long UNHURRIED_TIMEOUT_MILLIS = 1000;
+
     /** One request for many pieces asks each storage node for about so many bytes. */
     private static final int BULK_ANSWER_BYTES = 64 << 10;
 
@@ -146,6 +152,15 @@ public final class PieceFetcher {
      * their certificates. Only {@link #cancelAll} ends this.
      */
     public void fetchAll(List<CertifiedBatch> batches, Consumer<List<FetchedBatch>> some) {
+        fetchAll(batches, BULK_TIMEOUT_MILLIS, some);
+    }
+
+    /** Does the same for batches that nobody waits for, and so hedges later. */
+    public void fetchAllUnhurried(List<CertifiedBatch> batches, Consumer<List<FetchedBatch>> some) {
+        fetchAll(batches, UNHURRIED_TIMEOUT_MILLIS, some);
+    }
+
+    private void fetchAll(List<CertifiedBatch> batches, long leastTimeoutMillis, Consumer<List<FetchedBatch>> some) {
         Consumer<WantedBatch> singly =
                 batch -> fetchSingly(batch, Collections.emptySortedMap(), one -> some.accept(List.of(one)));
         boolean hasLeavers = storage.nodes().stream().anyMatch(this::hasLeaver);
@@ -153,7 +168,7 @@ public final class PieceFetcher {
             if (run.size() == 1 || (hasLeavers && run.stream().anyMatch(this::isOfEarlierEpoch))) {
                 run.stream().map(this::wanted).forEach(singly);
             } else {
-                fetchInBulk(run, some, left -> left.forEach(singly));
+                fetchInBulk(run, leastTimeoutMillis, some, left -> left.forEach(singly));
             }
         }
     }
@@ -161,7 +176,7 @@ public final class PieceFetcher {
     /** Fetches one of {@link #runsOf} whose batches may not exist. It calls back once, with those that have come promptly. */
     public void tryAll(List<CertifiedBatch> run, Consumer<List<FetchedBatch>> done) {
         var fetched = new ArrayList<FetchedBatch>();
-        fetchInBulk(run, fetched::addAll, _ -> done.accept(fetched));
+        fetchInBulk(run, BULK_TIMEOUT_MILLIS, fetched::addAll, _ -> done.accept(fetched));
     }
 
     /** Divides the batches into those that one request each may name. */
@@ -253,11 +268,21 @@ public final class PieceFetcher {
     }
 
     private void fetchInBulk(
-            List<CertifiedBatch> run, Consumer<List<FetchedBatch>> some, Consumer<List<WantedBatch>> ended) {
+            List<CertifiedBatch> run,
+            long leastTimeoutMillis,
+            Consumer<List<FetchedBatch>> some,
+            Consumer<List<WantedBatch>> ended) {
         // An answer to another fetcher, or to an earlier incarnation, must not be taken for a false one.
         long number = host.random().nextLong();
         var bulk = new BulkFetch(
-                host, requester, storage, number, run.stream().map(this::wanted).toList(), some, left -> {
+                host,
+                requester,
+                storage,
+                number,
+                leastTimeoutMillis,
+                run.stream().map(this::wanted).toList(),
+                some,
+                left -> {
                     if (bulks.remove(number) != null) {
                         ended.accept(left);
                     }

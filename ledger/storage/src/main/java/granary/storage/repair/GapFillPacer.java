@@ -33,6 +33,8 @@ final class GapFillPacer {
 
     /** The time in which a node aims to rebuild all the pieces that it never had. */
     private static final long FINISH_SECONDS = 30;
+    /** A wait for a crowded machine counts towards that time, down to this. The node is then ready about when its old promises end. */
+    private static final long LEAST_FINISH_SECONDS = 4;
     /** The burst that the rate allows, as a time at that rate. */
     private static final long BURST_MILLIS = 250;
 
@@ -57,6 +59,7 @@ final class GapFillPacer {
     private boolean begun;
     private long sinceMillis;
     private long mostGaps;
+    private long crowdedSeconds;
 
     /** Nodes often miss pieces together, so each starts after a random delay. */
     GapFillPacer(Clock clock, RandomGenerator random, BooleanSupplier isCrowded) {
@@ -85,10 +88,13 @@ final class GapFillPacer {
             return sinceMillis + quietMillis - nowMillis;
         }
         if (nowMillis - sinceMillis < MOST_CROWDED_MILLIS && isCrowded.getAsBoolean()) {
+            crowdedSeconds = (nowMillis - sinceMillis) / 1000;
             return RECHECK_MILLIS;
         }
         long halvings = Math.max(0, STEPS - (nowMillis - sinceMillis) / STEP_MILLIS);
-        long perSecond = Math.ceilDiv(Math.max(mostGaps, recentGaps()), FINISH_SECONDS);
+        long perSecond = Math.max(
+                Math.ceilDiv(mostGaps, Math.max(LEAST_FINISH_SECONDS, FINISH_SECONDS - crowdedSeconds)),
+                Math.ceilDiv(recentGaps(), FINISH_SECONDS));
         long least = Math.max(LEAST_PER_SECOND, SHARED_PER_SECOND / repairers);
         bucket.setRateAndBurst(Math.max(least, perSecond >> halvings), BURST_MILLIS, nowMillis);
         return Math.min(bucket.waitMillis(nowMillis), RECHECK_MILLIS);
@@ -100,6 +106,7 @@ final class GapFillPacer {
 
     void allFilled() {
         mostGaps = 0;
+        crowdedSeconds = 0;
         endIfQuiet();
     }
 

@@ -16,6 +16,8 @@ import granary.protocol.port.Host;
 import granary.protocol.port.NodeIdentity;
 import granary.protocol.port.Writes;
 import granary.protocol.verify.FetchedBatch;
+import granary.protocol.volume.BackgroundPace;
+import granary.protocol.volume.BackgroundPace.Tally;
 import granary.storage.accept.StorageReadiness;
 import granary.storage.store.MissingPieces;
 import granary.storage.store.PieceIndex;
@@ -33,6 +35,10 @@ public final class PieceRepairer {
     private static final int BULK_PIECES = 64;
     /** Gaps are filled so many at a time, so that one request to each peer serves for many. */
     private static final int GAPS_AT_ONCE = 64;
+    /** Once every gap is being filled, new ones gather for this long. Each block's few would cost as many requests as a full wave. */
+    private static final long GATHER_MILLIS = 1000;
+    /** How long they gather on a crowded machine. */
+    private static final long CROWDED_GATHER_MILLIS = 4000;
     /** The total size of the batches that may be under repair at once. */
     private static final long MAX_BYTES = 16 << 20;
 
@@ -63,6 +69,7 @@ public final class PieceRepairer {
     private final SharedRepairRate rate;
     private final RepairPacer pace;
     private final GapFillPacer gapPace;
+    private final BackgroundPace background;
     private final Map<Hash, Repair> repairs = new HashMap<>();
     /** The batches that are to be asked for together, once this event has ended. */
     private final List<CertifiedBatch> unasked = new ArrayList<>();
@@ -71,6 +78,7 @@ public final class PieceRepairer {
     private long bytesInRepair;
     private long gapsCounted;
     private boolean paused;
+    private long nextWaveMillis = Long.MIN_VALUE;
     private Clock.Timer nextGaps = Clock.Timer.NONE;
 
     public PieceRepairer(
@@ -82,8 +90,10 @@ public final class PieceRepairer {
             StorageReadiness readiness,
             EvidenceStore evidenceStore,
             SharedRepairRate rate,
+            BackgroundPace background,
             Runnable repaired) {
         this.rate = rate;
+        this.background = background;
         this.identity = identity;
         this.host = host;
         this.disk = disk;
@@ -161,14 +171,32 @@ public final class PieceRepairer {
         if (readiness.isLost()) {
             startSomeOf(missing.gaps(), MAX_BATCHES);
         } else if (missing.gaps().size() > 0) {
-            long waitMillis = gapPace.waitMillis(missing.gaps().size(), pace.repairers());
+            long nowMillis = host.clock().steadyMillis();
+            long waitMillis = Math.max(
+                    gapPace.waitMillis(missing.gaps().size(), pace.repairers()),
+                    Math.max(nextWaveMillis, nowMillis) - nowMillis);
             if (waitMillis == 0) {
-                gapPace.charge(startSomeOf(missing.gaps(), GAPS_AT_ONCE));
+                startWaveOfGaps();
             } else {
                 nextGaps.cancel();
                 nextGaps = host.clock().after(waitMillis, this::repairMore);
             }
         }
+    }
+
+    private void startWaveOfGaps() {
+        long bytesBefore = bytesInRepair;
+        int started = startSomeOf(missing.gaps(), GAPS_AT_ONCE);
+        if (started == 0) {
+            return;
+        }
+        gapPace.charge(started);
+        var wave = new Tally();
+        wave.addRows((long) started * identity.epoch().piecesNeeded(), bytesInRepair - bytesBefore);
+        background.charge(wave, 0);
+        long gatherMillis = host.workers().isCrowded() ? CROWDED_GATHER_MILLIS : GATHER_MILLIS;
+        nextWaveMillis = host.clock().steadyMillis()
+                + Math.max(background.waitMillis(), missing.size() > repairs.size() ? 0 : gatherMillis);
     }
 
     /** Returns how many it has started. */
@@ -215,7 +243,11 @@ public final class PieceRepairer {
             host.clock().after(0, () -> {
                 List<CertifiedBatch> wave = List.copyOf(unasked);
                 unasked.clear();
-                fetcher.fetchAll(wave, this::rebuild);
+                if (readiness.isLost()) {
+                    fetcher.fetchAll(wave, this::rebuild);
+                } else {
+                    fetcher.fetchAllUnhurried(wave, this::rebuild);
+                }
             });
         }
     }

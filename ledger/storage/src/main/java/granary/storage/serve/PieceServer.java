@@ -1,7 +1,7 @@
 package granary.storage.serve;
 
 import granary.protocol.batch.Piece;
-import granary.protocol.genesis.Epoch;
+import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
 import granary.protocol.limit.PeerRate;
 import granary.protocol.message.StorageMessage.PieceRequest;
@@ -12,6 +12,7 @@ import granary.protocol.message.StorageMessage.StripePieces;
 import granary.protocol.message.StorageMessage.StripeRequest;
 import granary.protocol.port.Disk;
 import granary.protocol.port.Host;
+import granary.protocol.port.NodeIdentity;
 import granary.protocol.port.UnreadableDataException;
 import granary.protocol.request.Priority;
 import granary.protocol.request.Responder;
@@ -57,6 +58,7 @@ public final class PieceServer {
     /** The queues of one kind of reader, for the pieces of one batch and of many. They share a rate. */
     private record Readers(Responder<BatchKey> ofOne, Responder<StripeRequest> ofMany) {}
 
+    private final NodeId self;
     private final Host host;
     private final Disk disk;
     private final PieceCache cache;
@@ -76,19 +78,20 @@ public final class PieceServer {
      * quarter to spare.
      */
     public PieceServer(
-            Epoch epoch,
+            NodeIdentity identity,
             Host host,
             Disk disk,
             PieceCache cache,
             Packs packs,
             VolumeCatalogue catalogue,
             BooleanSupplier syncsAreWaiting) {
+        self = identity.self();
         this.packs = packs;
         this.catalogue = catalogue;
         this.host = host;
         this.disk = disk;
         this.cache = cache;
-        long scale = Math.max(1, 20 / epoch.piecesNeeded());
+        long scale = Math.max(1, 20 / identity.epoch().piecesNeeded());
         BiFunction<Priority, PeerRate, Readers> readers = (priority, rate) -> new Readers(
                 responder(priority, rate, syncsAreWaiting),
                 new Responder<>(
@@ -150,19 +153,20 @@ public final class PieceServer {
     }
 
     /** Runs as a task. */
-    private Reply readOne(BatchKey key, PackReader packed) {
-        return reply(key, read(key, packed));
+    private Reply readOne(Asked<BatchKey> asked, PackReader packed) {
+        return reply(asked.request(), read(asked.peer(), asked.request(), packed));
     }
 
     /** Runs as a task. It leaves out the pieces that lie beyond what one task may read. */
-    private Reply readStripe(StripeRequest request, PackReader packed) {
+    private Reply readStripe(Asked<StripeRequest> asked, PackReader packed) {
+        StripeRequest request = asked.request();
         var own = new TreeMap<Integer, Piece>();
         long mostBytes = packed.costBytes() + BYTES_PER_TASK;
         long bytes = REQUEST_COST_BYTES;
         for (int place = 0; place < request.batches().size() && bytes + packed.costBytes() < mostBytes; place++) {
             PieceRequest wanted = request.batches().get(place);
             bytes += STRIPE_PIECE_COST_BYTES;
-            for (Piece piece : read(new BatchKey(wanted.expiryMillis(), wanted.batch()), packed)) {
+            for (Piece piece : read(asked.peer(), new BatchKey(wanted.expiryMillis(), wanted.batch()), packed)) {
                 bytes += piece.data().length();
                 if (packs.isOwn(piece, wanted.batch())) {
                     own.put(place, piece);
@@ -176,9 +180,13 @@ public final class PieceServer {
         return new Reply(List.of(new StripePieces(request.request(), own, 0)), bytes);
     }
 
-    /** The database comes first, since a piece leaves it only once it is in a pack. */
-    private List<Piece> read(BatchKey key, PackReader packed) {
-        byte[] stored = disk.get(StorageTable.PIECES.key(key));
+    /**
+     * The database comes first, since a piece leaves it only once it is in a pack. This node asks its own seat only for a piece that it
+     * is replacing, so damage to that one must not cost it the database.
+     */
+    private List<Piece> read(Peer reader, BatchKey key, PackReader packed) {
+        byte[] row = StorageTable.PIECES.key(key);
+        byte[] stored = reader.equals(self) ? disk.salvage(row) : disk.get(row);
         return stored == null
                 ? packed.find(key)
                 : UnreadableDataException.decodeStored(stored, StoredPiece::read)
@@ -196,10 +204,10 @@ public final class PieceServer {
 
     /** Answers one kind of request from the disk. What the packs' reader spends on a request is added to its reply's cost. */
     private final class Reads<R> implements Responder.Source<R> {
-        private final BiFunction<R, PackReader, Reply> read;
+        private final BiFunction<Asked<R>, PackReader, Reply> read;
         private final BiFunction<R, Integer, PiecesAnswer> refusal;
 
-        Reads(BiFunction<R, PackReader, Reply> read, BiFunction<R, Integer, PiecesAnswer> refusal) {
+        Reads(BiFunction<Asked<R>, PackReader, Reply> read, BiFunction<R, Integer, PiecesAnswer> refusal) {
             this.read = read;
             this.refusal = refusal;
         }
@@ -232,7 +240,7 @@ public final class PieceServer {
                     replies.size() < requests.size() && bytes < BYTES_PER_TASK;
                     bytes += replies.getLast().costBytes()) {
                 long costBefore = packed.costBytes();
-                Reply reply = read.apply(requests.get(replies.size()).request(), packed);
+                Reply reply = read.apply(requests.get(replies.size()), packed);
                 replies.add(new Reply(reply.parts(), reply.costBytes() + packed.costBytes() - costBefore));
             }
             return replies;

@@ -31,6 +31,15 @@ class GapFillPacerTest {
     }
 
     @Test
+    void theWaitForACrowdedMachineCountsTowardsTheHalfMinute() {
+        crowded = true;
+        pace.onNewGaps(500);
+
+        assertThat(fill(500, 29)).isEqualTo(500);
+        assertThat(fill(500, 6)).isZero();
+    }
+
+    @Test
     void theNextAbsenceBeginsGentlyAgain() {
         pace.onNewGaps(30_000);
         fill(30_000, 60);

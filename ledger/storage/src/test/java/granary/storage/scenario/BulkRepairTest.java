@@ -72,6 +72,27 @@ class BulkRepairTest {
     }
 
     @Test
+    void aTrickleOfGapsIsGatheredAndSlowAnswersAreNotHedged() {
+        node.setCrowded(true);
+        miss(2);
+        layer.world.runUntil(() -> repaired() == 2, 40_000);
+        miss(150);
+        layer.world.runUntil(() -> repaired() == 152, 40_000);
+        long bulkBefore = node.monitor().metric("pieces.bulk_requests");
+        layer.world.links().delay(sent -> sent.carries(StripePieces.class) ? 500 : 0);
+        layer.world.links().drop(sent -> sent.to().equals(node) && sent.carries(Store.class));
+
+        for (int block = 0; block < MISSED; block++) {
+            IntStream.range(0, 2).forEach(layer::submitTransfer);
+            layer.world.runFor(200);
+        }
+
+        layer.world.runUntil(() -> repaired() == 152 + 2 * MISSED, 6000);
+        // The twelve seconds have at most five waves, each of which asks four peers.
+        assertThat(node.monitor().metric("pieces.bulk_requests") - bulkBefore).isLessThanOrEqualTo(20);
+    }
+
+    @Test
     void anOwedPieceDoesNotWaitForACrowdedMachine() {
         SimDisk.Copy backup = node.disk().copy();
         layer.honest().subList(5, 9).forEach(SimNode::pause);

@@ -7,6 +7,7 @@ import granary.ordering.OrderingInventory;
 import granary.protocol.codec.LayoutWriter;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.message.NodeStatus;
+import granary.protocol.message.StorageMessage;
 import granary.protocol.port.Disk;
 import granary.protocol.port.ImmutableFiles.Name;
 import granary.protocol.port.Writes;
@@ -241,13 +242,7 @@ class PacksTest {
         ledger.storage().forEach(holder -> holder.disk().files().setRoom(0));
         packing.payFor(6000);
         assertThat(node.status().detail()).contains("volumes left to pack", "no room");
-        node.disk()
-                .rot(node.disk()
-                        .inspect()
-                        .scan(StorageTable.PIECES.first(), StorageTable.PIECES.end(), 1)
-                        .getFirst()
-                        .key()
-                        .array());
+        node.disk().rot(firstPiece().key().array());
 
         ledger.storage().forEach(holder -> holder.disk().files().setRoom(Long.MAX_VALUE));
 
@@ -260,17 +255,29 @@ class PacksTest {
         assertThat(node.monitor().metric("losses")).isZero();
     }
 
+    /** B2990. No peer answers at first, so the holder asks every seat for the damaged piece. */
+    @Test
+    void aHolderThatAsksItsOwnSeatForADamagedPieceKeepsItsDatabase() {
+        files.setRoom(0);
+        packing.payFor(6000);
+        node.disk().rot(firstPiece().key().array());
+        world.links()
+                .drop(sent -> sent.to().equals(node)
+                        && !sent.from().equals(node)
+                        && sent.message() instanceof StorageMessage.PiecesAnswer);
+
+        files.setRoom(Long.MAX_VALUE);
+
+        assertThat(world.reaches(() -> !node.isUp(), 20_000)).isFalse();
+        assertThat(node.monitor().metric("pieces.single_requests"))
+                .isGreaterThanOrEqualTo(ledger.storage().size());
+    }
+
     @Test
     void damageThatTheScrubberMeetsInABacklogCostsOnlyThatPiece() {
         files.setRoom(0);
         packing.payFor(6000);
-        node.disk()
-                .rot(node.disk()
-                        .inspect()
-                        .scan(StorageTable.PIECES.first(), StorageTable.PIECES.end(), 1)
-                        .getFirst()
-                        .key()
-                        .array());
+        node.disk().rot(firstPiece().key().array());
 
         world.runUntil(
                 () -> !node.disk().hasRot(), 20 * world.genesis().timing().batchLifetimeMillis());
@@ -287,10 +294,7 @@ class PacksTest {
     void aPieceThatDoesNotMatchItsRootIsNeitherPublishedNorDeleted() {
         files.setRoom(0);
         packing.payFor(3000);
-        Disk.Entry piece = node.disk()
-                .inspect()
-                .scan(StorageTable.PIECES.first(), StorageTable.PIECES.end(), 1)
-                .getFirst();
+        Disk.Entry piece = firstPiece();
         byte[] altered = piece.value().array().clone();
         altered[altered.length - 1] ^= 1;
         node.markFaulty();
@@ -456,6 +460,13 @@ class PacksTest {
         assertThat(ExecutionInventory.flawedFiles(executor.disk().inspect(), Optional.of(world.genesis())))
                 .containsExactly(
                         "attestations 1 is not this node's", "chain 1 is not this node's", "ids 0 is not this node's");
+    }
+
+    private Disk.Entry firstPiece() {
+        return node.disk()
+                .inspect()
+                .scan(StorageTable.PIECES.first(), StorageTable.PIECES.end(), 1)
+                .getFirst();
     }
 
     private static void copy(Name name, SimNode from, SimNode to) {
