@@ -1634,3 +1634,11 @@ A second reader found the old test wrong, and the first replacement weaker: its 
 On `a7565272`, a model that wrote none of them undid fourteen fixes, one at a time, and each one's test failed for the right reason.
 They were B2217, B2646, B2702, B2703, B2709, B2711, B2770, the totals of `pay`, the ceremony's limit on one owner, governance keys, observers, tokens' limits, TypeScript's defaults and `follow`'s TLS.
 B2702's test guards the runtime only when it runs against the archive. `GatewayFixture.down` throws and leaves its nodes running if the gateway never started, which is not mended.
+
+## A block that became final during a restart
+
+`ClosedHistoryTest.aDamagedLogIsFilledFromItsOwnSalvagedBlocks` dropped every answer with older blocks, so that an executor had to refill its log from what it had salvaged. It failed when [the scrubbers were merged](one-history-store.md),
+which moved the moment of the halt. A trace showed that the executor had run and salvaged all of blocks 1 to 2,244, and lacked 2,245, which became final while it restarted. No node could pass then, since only that block names the one below.
+From the salvage on, the test now lets peers send only blocks above the highest that the executor had run. Its seed, load and limits are the same.
+
+`PacksTest.aHolderReadsItsFilesBeforeItSaysThatItIsVerified` puts the scrubber back to its first file, and now does that under the new scrubber's key. `FileScrubberTest` changed only in how it builds the scrubber.

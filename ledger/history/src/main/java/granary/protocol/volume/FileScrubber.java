@@ -36,6 +36,9 @@ public final class FileScrubber {
     /** What opening a file counts towards such a slice. */
     private static final int OPEN_BYTES = 64 << 10;
 
+    /** Files are read in one sweep then, so this many of their bytes count as one towards the pace. */
+    private static final int SWEPT_BYTES_PER_COST = 8;
+
     /** The pause between two slow slices. */
     private static final long SLICE_MILLIS = 1000;
 
@@ -176,13 +179,14 @@ public final class FileScrubber {
     private Slice checkMore(long mostBytes, Tally tally) {
         var slice = new Slice();
         List<Name> names = listed.after(lastListed, ClosedFiles.PAGE);
+        var read = new Tally();
         int opened = 0;
-        while (opened < names.size() && tally.bytes() + (long) opened * OPEN_BYTES < START_SLICE_BYTES) {
+        while (opened < names.size() && read.bytes() + (long) opened * OPEN_BYTES < START_SLICE_BYTES) {
             Name name = names.get(opened++);
-            listed.flawOf(disk.files(), name, mostBytes, tally).ifPresent(flaw -> slice.flaws.put(name, flaw));
+            listed.flawOf(disk.files(), name, mostBytes, read).ifPresent(flaw -> slice.flaws.put(name, flaw));
         }
-        slice.readBytes = tally.bytes();
-        tally.addBytes((long) opened * OPEN_BYTES);
+        slice.readBytes = read.bytes();
+        tally.addBytes((read.bytes() + (long) opened * OPEN_BYTES) / SWEPT_BYTES_PER_COST);
         slice.endsPass = opened == names.size() && opened < ClosedFiles.PAGE;
         lastListed = slice.endsPass ? null : names.get(opened - 1);
         return slice;
