@@ -22,7 +22,7 @@ Each with its symptom, its cause, its fix, and what found it.
 | | |
 |---|---|
 | By number | [B1 and all after it](bugs/README.md), one file each |
-| By release | [the changes of 0.2.0](fixes-of-0.2.0.md) |
+| By release | [the changes of 0.2.0](fixes-of-0.2.0.md), [those of 0.3.0 and 0.4.0](changes-of-0.3.0-and-0.4.0.md) |
 | By place | [storage](bugs/storage.md), [ordering](bugs/ordering.md), [execution](bugs/execution.md), [the runtime](bugs/runtime.md), [the client](bugs/client.md), [the gateway](bugs/gateway.md), [the console](bugs/console.md), [the verifiers](bugs/verifiers.md) |
 | Found by running | [fuzzing](bugs/decoders.md), [the liars](bugs/liars.md), [the fault campaign](bugs/campaign.md), [separate machines](bugs/separate-machines.md) |
 | Found by reading | [an attacker's review](bugs/attack-review.md), [a second](bugs/second-review.md), [a third](bugs/third-review.md), [a fourth](bugs/fourth-review.md), [the ways in](bugs/ways-in-review.md), [one of the register](bugs/register-review.md), [unmetered work](metering.md#what-was-found) |
