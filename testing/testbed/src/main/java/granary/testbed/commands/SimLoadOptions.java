@@ -11,6 +11,7 @@ import granary.testbed.sim.NetworkSize;
 import granary.testbed.sim.cost.Costs;
 import granary.testbed.sim.cost.Hardware;
 import granary.testbed.sim.load.LoadPlan;
+import granary.testbed.sim.load.LoadRun;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -61,6 +62,12 @@ final class SimLoadOptions {
 
     @Option(names = "--loss", paramLabel = "PERCENT", description = "Packets lost (default: 0).")
     double lossPercent;
+
+    // Old connections send a sudden large block in several flights. Off so that figures compare with earlier ones. Turn
+    // it on
+    // to judge an attack. See journal/leader-order.md.
+    @Option(names = "--aged-links", description = "Losses have narrowed each TCP window to what the calm load needs.")
+    boolean agedLinks;
 
     @Option(names = "--cores", paramLabel = "N", description = "All processes share this many (default: no limit).")
     @Nullable
@@ -119,7 +126,8 @@ final class SimLoadOptions {
                     link.megabits(),
                     sites,
                     (int) Math.round(lossPercent * 10_000),
-                    sharing());
+                    sharing(),
+                    agedLinks ? LoadRun.ZERO_AT_MILLIS : Hardware.NEVER_AGED);
             return new LoadPlan(
                     seed,
                     size,

@@ -1,5 +1,7 @@
 package granary.testbed.sim.cost;
 
+import java.util.random.RandomGenerator;
+
 /**
  * How many bytes a connection may have unacknowledged. This is Linux's CUBIC in the range where it behaves as Reno does,
  * which covers the small windows that a lossy path allows.
@@ -13,6 +15,7 @@ final class CongestionWindow {
 
     private long bytes = INITIAL_BYTES;
     private long slowStartUntilBytes = MOST_BYTES;
+    private long mostUsedBytes;
 
     long bytes() {
         return bytes;
@@ -20,6 +23,7 @@ final class CongestionWindow {
 
     /** A window grows only while the sender uses it: {@code usedBytes} is the most that it lately had under way. */
     void acknowledged(int ackedBytes, long usedBytes) {
+        mostUsedBytes = Math.max(mostUsedBytes, usedBytes);
         if (bytes < slowStartUntilBytes) {
             bytes = Math.max(bytes, Math.min(bytes + ackedBytes, 2 * usedBytes));
         } else if (usedBytes + PACKET_BYTES > bytes) {
@@ -30,6 +34,16 @@ final class CongestionWindow {
 
     void lost() {
         bytes = Math.max(LEAST_BYTES, bytes * 7 / 10);
+        slowStartUntilBytes = bytes;
+    }
+
+    /**
+     * Losses narrow a window until the sender fills it, and only then does it grow again. So an old connection is long past its slow
+     * start, and its window lies between its usual flight and what one loss leaves of that.
+     */
+    void age(RandomGenerator random) {
+        long usualBytes = Math.min(bytes, mostUsedBytes + PACKET_BYTES);
+        bytes = Math.max(LEAST_BYTES, random.nextLong(usualBytes * 7 / 10, usualBytes + 1));
         slowStartUntilBytes = bytes;
     }
 

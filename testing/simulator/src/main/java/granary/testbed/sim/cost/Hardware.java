@@ -12,12 +12,16 @@ import java.util.stream.Stream;
  * @param megabits the rate of each link, each way
  * @param sites links are dealt out among this many, or each has its own if this is zero
  * @param lostPerMillion packets of 1,500 bytes that are lost between sites
+ * @param agedAtMillis when each lossy connection is left with the window that hours of its traffic so far would have left it
  */
-public record Hardware(int roundTripMillis, int megabits, int sites, int lostPerMillion, Sharing sharing) {
+public record Hardware(
+        int roundTripMillis, int megabits, int sites, int lostPerMillion, Sharing sharing, long agedAtMillis) {
     /** The 33 machines against which the model was checked. */
     public static final Hardware THREE_SITES = new Hardware(40, 500, 3, 1000, new Sharing.Machines());
 
     public static final Hardware ONE_MACHINE = new Hardware(0, 10_000, 1, 0, new Sharing.AllCores(32));
+
+    public static final long NEVER_AGED = Long.MAX_VALUE;
 
     private static final int ONE_WAY_WITHIN_SITE_MICROS = 100;
 
@@ -49,6 +53,11 @@ public record Hardware(int roundTripMillis, int megabits, int sites, int lostPer
         if (lostPerMillion < 0 || lostPerMillion > 100_000) {
             throw new IllegalArgumentException("between none and a tenth of the packets can be lost");
         }
+    }
+
+    /** Its connections stay as young as the run. */
+    public Hardware(int roundTripMillis, int megabits, int sites, int lostPerMillion, Sharing sharing) {
+        this(roundTripMillis, megabits, sites, lostPerMillion, sharing, NEVER_AGED);
     }
 
     /** A link of its own for every node and every member, as the benchmark's {@code --links} gives. */

@@ -63,7 +63,11 @@ public final class SimHost {
         Hardware hardware = resources.hardware();
         boolean apart = hardware.areApart(link.number(), other.link.number());
         var path = new TcpStream.Path(
-                link, other.link, hardware.oneWayMicros(apart), apart ? hardware.lostPerMillion() : 0);
+                link,
+                other.link,
+                hardware.oneWayMicros(apart),
+                apart ? hardware.lostPerMillion() : 0,
+                hardware.agedAtMillis());
         return new TcpStream(
                 resources.timeline(), resources.meter(), random, path, reader, turn, bytes -> sentBytes += bytes);
     }

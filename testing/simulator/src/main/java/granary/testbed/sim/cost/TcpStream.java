@@ -54,9 +54,10 @@ public final class TcpStream {
     private long inOrderMicros;
     private boolean awaitingTurn;
     private boolean awaitingAcknowledgement;
+    private boolean aged;
     private boolean closed;
 
-    record Path(AccessLink from, AccessLink to, long oneWayMicros, int lostPerMillion) {
+    record Path(AccessLink from, AccessLink to, long oneWayMicros, int lostPerMillion, long agedAtMillis) {
         long thereMicros() {
             return oneWayMicros + from.delayMicros() + from.throttledMicros();
         }
@@ -151,6 +152,10 @@ public final class TcpStream {
 
     private int sendableBytes() {
         takeAcknowledgements();
+        if (!aged && path.lostPerMillion() > 0 && timeline.nowMicros() / 1000 >= path.agedAtMillis()) {
+            aged = true;
+            window.age(random);
+        }
         if (closed || delivered - read > RECEIVE_BUFFER_BYTES) {
             return 0;
         }
