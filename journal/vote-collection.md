@@ -1,6 +1,6 @@
 # Votes to all, or votes to a collector
 
-The collector has since been removed, and votes go to all: see [lanes](lanes.md).
+This collector was [removed](lanes.md), and [a simpler one](collected-votes.md) came later.
 
 ## The problem
 

@@ -21,8 +21,8 @@
  *   <li>A finalization commits the block and all its ancestors ({@code FinalizedChain}).
  * </ol>
  *
- * Read {@code Voter} for those rules, and {@code Simplex} for how messages reach them. Every vote goes to all,
- * and each node makes its own certificates. It shows the one that opens a view to that view's leader, and a leader
+ * Read {@code Voter} for those rules, and {@code Simplex} for how messages reach them. Votes go to all, and each node makes its own
+ * certificates, unless the leader collects the votes and sends those ({@code CollectedVotes}). A node shows the one that opens a view to that view's leader, and a leader
  * with nothing to propose shows its highest ones to all, unless all have voted to finalize. A proposal's parent, and
  * the certificates since, go to those whose votes do not show that they have them ({@code ParentRelay}). No other is relayed: a
  * node that lacks one asks for it ({@code BackfillClient}), and one that is stuck repeats its votes and the certificate that

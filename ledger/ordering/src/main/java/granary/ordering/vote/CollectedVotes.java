@@ -208,6 +208,7 @@ public final class CollectedVotes {
                     led.view + (long) SHORT_LINK_LAPS * epoch.ordering().size();
         }
         if (isCollectable(led)) {
+            collectors.set(self.index());
             host.network().sendToAll(peers, new Certified(certificate));
             if (choice == Choice.FINALIZE) {
                 epoch.execution().nodes().forEach(server::offerNextBlocks);

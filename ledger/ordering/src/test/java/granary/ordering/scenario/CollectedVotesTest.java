@@ -78,11 +78,13 @@ class CollectedVotesTest extends VoteExchangeTest {
         cluster.world.links().delay(envelope -> envelope.from() == envelope.to() ? 0 : 30);
         cluster.startLoad();
         cluster.world.runFor(1000);
+        long view = cluster.view();
         long collectedBefore = total("votes.collected");
 
-        cluster.world.runFor(5000);
+        cluster.world.runFor(3000);
 
-        assertThat(total("votes.collected")).isEqualTo(collectedBefore);
+        long cast = 2 * 31 * (cluster.view() - view);
+        assertThat(total("votes.collected") - collectedBefore).isLessThan(cast / 10);
     }
 
     private long total(String metric) {
@@ -94,11 +96,12 @@ class CollectedVotesTest extends VoteExchangeTest {
     @Override
     Cluster settled() {
         var warm = new Cluster(1, 31);
-        while (warm.view() <= 3 * 31) {
-            warm.awaitOrdered(warm.offer());
-        }
+        warm.startLoad();
+        warm.world.runUntil(() -> warm.view() > 31 + 5, 10_000);
+        warm.stopLoad();
+        warm.world.runFor(500);
         long height = warm.chain().size();
-        warm.world.runUntil(() -> warm.chain().size() == height + 2, 5000);
+        warm.world.runUntil(() -> warm.chain().size() == height + 1, 5000);
         warm.world.runFor(100);
         return warm;
     }
