@@ -9,12 +9,13 @@ import java.math.BigInteger;
  * never be modified.
  */
 final class Curve {
-    static final long[] ZERO = Field.zero();
-    static final long[] ONE = VectorLane.constant(BigInteger.ONE);
-    static final long[] HALF = VectorLane.constant(ratio(1, 2));
-    static final long[] D = VectorLane.constant(ratio(-121_665, 121_666));
-    static final long[] TWICE_D = VectorLane.constant(ratio(-2 * 121_665, 121_666));
-    static final long[] ROOT_OF_MINUS_ONE = VectorLane.constant(BigInteger.TWO.modPow(PRIME.shiftRight(2), PRIME));
+    static final double[] ZERO = Field.zero();
+    static final double[] ONE = VectorLane.constant(BigInteger.ONE);
+    static final double[] HALF = VectorLane.constant(ratio(1, 2));
+    static final double[] D = VectorLane.constant(ratio(-121_665, 121_666));
+    static final double[] MINUS_D = VectorLane.constant(ratio(121_665, 121_666));
+    static final double[] MINUS_TWICE_D = VectorLane.constant(ratio(2 * 121_665, 121_666));
+    static final double[] ROOT_OF_MINUS_ONE = VectorLane.constant(BigInteger.TWO.modPow(PRIME.shiftRight(2), PRIME));
 
     /** The encoding of the base point B. */
     static final byte[] BASE = LittleEndian.bytes(ratio(4, 5));

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param addends the two points, as {@link Addends} saves them
  */
-record KnownPoint(long[] addends) {
+record KnownPoint(double[] addends) {
     /** Returns null if the encoding is not on the curve. */
     static @Nullable KnownPoint of(byte[] encoding) {
         var encodings = new byte[Field.LANES][];
@@ -18,7 +18,7 @@ record KnownPoint(long[] addends) {
         if (!new PointDecoder().decode(points, encodings)) {
             return null;
         }
-        var saved = new long[2 * Addends.WORDS];
+        var saved = new double[2 * Addends.WORDS];
         var addends = new Addends();
         addends.set(points);
         addends.save(0, saved, 0);

@@ -10,10 +10,10 @@ import static granary.protocol.curve.Field.multiply;
  */
 final class PointDecoder {
     private final Powers powers = new Powers();
-    private final long[] u = Field.zero();
-    private final long[] v = Field.zero();
-    private final long[] power = Field.zero();
-    private final long[] spare = Field.zero();
+    private final double[] u = Field.zero();
+    private final double[] v = Field.zero();
+    private final double[] power = Field.zero();
+    private final double[] spare = Field.zero();
 
     /**
      * Returns whether all of them are on the curve.
@@ -30,7 +30,7 @@ final class PointDecoder {
     boolean decodeTwo(Points[] targets, byte[][][] encodings, PointDecoder other) {
         beginRoot(targets[0], encodings[0]);
         other.beginRoot(targets[1], encodings[1]);
-        powers.nearRoots(new long[][] {power, other.power}, new long[][] {spare, other.spare});
+        powers.nearRoots(new double[][] {power, other.power}, new double[][] {spare, other.spare});
         return endRoot(targets[0], encodings[0]) && other.endRoot(targets[1], encodings[1]);
     }
 
@@ -40,7 +40,6 @@ final class PointDecoder {
         for (int lane = 0; lane < LANES; lane++) {
             RootHints.load(encodings[lane], target.x, lane);
         }
-        Field.unpack(target.x);
         if (!correctToRoot(target.x)) {
             return decode(target, encodings);
         }
@@ -83,7 +82,7 @@ final class PointDecoder {
     }
 
     /** Turns each root of -u/v into one of u/v. Returns false if a lane has a root of neither. */
-    private boolean correctToRoot(long[] x) {
+    private boolean correctToRoot(double[] x) {
         multiply(spare, x, Curve.ROOT_OF_MINUS_ONE);
         multiply(power, x, x);
         multiply(power, power, v);

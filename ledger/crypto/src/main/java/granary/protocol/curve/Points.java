@@ -1,6 +1,7 @@
 package granary.protocol.curve;
 
 import static granary.protocol.curve.Field.LANES;
+import static granary.protocol.curve.Field.LIMBS;
 import static granary.protocol.curve.Field.addAndSubtract;
 import static granary.protocol.curve.Field.multiply;
 import static granary.protocol.curve.Field.square;
@@ -12,17 +13,17 @@ import static granary.protocol.curve.Field.square;
  */
 final class Points {
     /** The length of one saved point. */
-    static final int WORDS = 4 * VectorLane.WORDS;
+    static final int WORDS = 4 * LIMBS;
 
-    final long[] x = Field.zero();
-    final long[] y = Curve.ONE.clone();
-    final long[] z = Curve.ONE.clone();
-    final long[] t = Field.zero();
+    final double[] x = Field.zero();
+    final double[] y = Curve.ONE.clone();
+    final double[] z = Curve.ONE.clone();
+    final double[] t = Field.zero();
 
-    private final long[] e = Field.zero();
-    private final long[] f = Field.zero();
-    private final long[] g = Field.zero();
-    private final long[] h = Field.zero();
+    private final double[] e = Field.zero();
+    private final double[] f = Field.zero();
+    private final double[] g = Field.zero();
+    private final double[] h = Field.zero();
 
     /** Makes every lane the identity, as it is at first. */
     void clear() {
@@ -32,31 +33,30 @@ final class Points {
         Field.copy(t, Curve.ZERO);
     }
 
+    /** The addends hold -dxy so that e and g are the differences, and each last product has a factor of magnitude 1. */
     void add(Addends other) {
         addAndSubtract(h, e, y, x);
-        multiply(t, t, other.dxy);
+        multiply(t, t, other.minusDxy);
         multiply(x, e, other.halfDifference);
         multiply(y, h, other.halfSum);
-        addAndSubtract(g, f, z, t);
+        addAndSubtract(f, g, z, t);
         addAndSubtract(h, e, y, x);
         finish();
     }
 
-    /**
-     * The other points must be a different object. This method has the largest product in the package: g of magnitude 3
-     * times h of 2.
-     */
+    /** The other points must be a different object. The largest products have f, of magnitude 3. */
     void add(Points other) {
-        addAndSubtract(h, e, y, x);
+        addAndSubtract(f, e, y, x);
+        carry(h, f);
         addAndSubtract(g, f, other.y, other.x);
         multiply(t, t, other.t);
         multiply(z, z, other.z);
         multiply(x, e, f);
         multiply(y, h, g);
-        multiply(t, t, Curve.TWICE_D);
+        multiply(t, t, Curve.MINUS_TWICE_D);
         addAndSubtract(z, f, z, z);
         addAndSubtract(h, e, y, x);
-        addAndSubtract(g, f, z, t);
+        addAndSubtract(f, g, z, t);
         finish();
     }
 
@@ -67,7 +67,8 @@ final class Points {
     }
 
     private void twice() {
-        addAndSubtract(t, e, x, y);
+        addAndSubtract(f, e, x, y);
+        carry(t, f);
         square(x, x);
         square(y, y);
         square(z, z);
@@ -93,26 +94,30 @@ final class Points {
         return VectorLane.isZero(x, lane) && VectorLane.isZero(e, lane);
     }
 
-    void save(int lane, long[] target, int entry) {
+    void save(int lane, double[] target, int entry) {
         VectorLane.save(x, lane, target, entry * WORDS);
-        VectorLane.save(y, lane, target, entry * WORDS + VectorLane.WORDS);
-        VectorLane.save(z, lane, target, entry * WORDS + 2 * VectorLane.WORDS);
-        VectorLane.save(t, lane, target, entry * WORDS + 3 * VectorLane.WORDS);
+        VectorLane.save(y, lane, target, entry * WORDS + LIMBS);
+        VectorLane.save(z, lane, target, entry * WORDS + 2 * LIMBS);
+        VectorLane.save(t, lane, target, entry * WORDS + 3 * LIMBS);
     }
 
     /** Lane 0 gets this entry, and the other lanes those that follow it. */
-    void load(long[] source, int firstEntry) {
+    void load(double[] source, int firstEntry) {
         load(x, source, firstEntry * WORDS);
-        load(y, source, firstEntry * WORDS + VectorLane.WORDS);
-        load(z, source, firstEntry * WORDS + 2 * VectorLane.WORDS);
-        load(t, source, firstEntry * WORDS + 3 * VectorLane.WORDS);
+        load(y, source, firstEntry * WORDS + LIMBS);
+        load(z, source, firstEntry * WORDS + 2 * LIMBS);
+        load(t, source, firstEntry * WORDS + 3 * LIMBS);
     }
 
-    private static void load(long[] coordinate, long[] source, int start) {
+    private static void load(double[] coordinate, double[] source, int start) {
         for (int lane = 0; lane < LANES; lane++) {
-            VectorLane.load(coordinate, lane, source, start + lane * WORDS);
+            VectorLane.load(coordinate, lane, source, start + lane * WORDS, 1);
         }
-        Field.unpack(coordinate);
+    }
+
+    /** Gives the target the same value, at magnitude 1. */
+    private static void carry(double[] target, double[] sum) {
+        addAndSubtract(sum, target, sum, Curve.ZERO);
     }
 
     private void finish() {

@@ -8,19 +8,19 @@ import static granary.protocol.curve.Field.square;
  * target must not be the base.
  */
 final class Powers {
-    private final long[][] ones10 = {Field.zero(), Field.zero()};
-    private final long[][] ones50 = {Field.zero(), Field.zero()};
-    private final long[][] shifted = {Field.zero(), Field.zero()};
+    private final double[][] ones10 = {Field.zero(), Field.zero()};
+    private final double[][] ones50 = {Field.zero(), Field.zero()};
+    private final double[][] shifted = {Field.zero(), Field.zero()};
 
     /** How many elements are being raised. Each squaring waits for the one before it, and a second element's fills that time. */
     private int chains;
 
-    void nearRoot(long[] target, long[] base) {
-        nearRoots(new long[][] {target}, new long[][] {base});
+    void nearRoot(double[] target, double[] base) {
+        nearRoots(new double[][] {target}, new double[][] {base});
     }
 
     /** Raises one or two elements to (p-5)/8, which in binary is 250 ones, a zero and a one. Each step appends one run to another. */
-    void nearRoots(long[][] target, long[][] base) {
+    void nearRoots(double[][] target, double[][] base) {
         chains = base.length;
         append(target, base, 1, base);
         append(target, target, 2, target);
@@ -36,15 +36,15 @@ final class Powers {
     }
 
     /** Raises to p-2, which is (p-5)/8 followed by the bits 011. */
-    void invert(long[] inverse, long[] element) {
-        long[][] target = {inverse};
-        long[][] base = {element};
+    void invert(double[] inverse, double[] element) {
+        double[][] target = {inverse};
+        double[][] base = {element};
         nearRoots(target, base);
         append(target, target, 2, base);
         append(target, target, 1, base);
     }
 
-    private void append(long[][] target, long[][] high, int bits, long[][] low) {
+    private void append(double[][] target, double[][] high, int bits, double[][] low) {
         for (int i = 0; i < bits; i++) {
             for (int chain = 0; chain < chains; chain++) {
                 square(shifted[chain], i == 0 ? high[chain] : shifted[chain]);

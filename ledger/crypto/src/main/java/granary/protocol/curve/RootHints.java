@@ -1,5 +1,8 @@
 package granary.protocol.curve;
 
+import static granary.protocol.curve.Field.LANES;
+import static granary.protocol.curve.Field.LIMBS;
+
 /**
  * Remembers the x coordinates of recently decoded keys, since checking a square root takes two multiplications and finding one
  * takes 260. A hint is always checked, so all threads share the table without a lock: a torn or foreign hint costs only the
@@ -7,32 +10,38 @@ package granary.protocol.curve;
  */
 final class RootHints {
     private static final int ENTRIES = 1 << 18;
+    private static final int TAG_BITS = 12;
 
-    /** An entry is a saved number, whose last word has room for a part of the key. The table takes 10 MiB, once it is first used. */
-    private static final long[] TABLE = new long[ENTRIES * VectorLane.WORDS];
+    /** A word is a limb, with a part of the key below it. The table takes 10 MiB, once it is first used. */
+    private static final long[] TABLE = new long[ENTRIES * LIMBS];
 
     private RootHints() {}
 
     static boolean has(byte[] key) {
-        return (TABLE[startOf(key) + VectorLane.WORDS - 1] ^ tagOf(key)) >>> Integer.SIZE == 0;
+        return (TABLE[startOf(key)] ^ tagOf(key)) << (Long.SIZE - TAG_BITS) == 0;
     }
 
-    /** Works as {@link VectorLane#load} does. Whatever is read, each limb is one that was saved, so the magnitude is 1. */
-    static void load(byte[] key, long[] x, int lane) {
-        VectorLane.load(x, lane, TABLE, startOf(key));
-        x[(Field.LIMBS - 1) * Field.LANES + lane] &= 0xffffffffL;
+    /** Whatever is read, each limb is one that was saved, so the magnitude is 1. */
+    static void load(byte[] key, double[] x, int lane) {
+        int start = startOf(key);
+        for (int limb = 0; limb < LIMBS; limb++) {
+            x[limb * LANES + lane] = (double) (TABLE[start + limb] >> TAG_BITS);
+        }
     }
 
-    static void save(byte[] key, long[] x, int lane) {
-        VectorLane.save(x, lane, TABLE, startOf(key));
-        TABLE[startOf(key) + VectorLane.WORDS - 1] |= tagOf(key);
+    static void save(byte[] key, double[] x, int lane) {
+        int start = startOf(key);
+        long tag = tagOf(key);
+        for (int limb = 0; limb < LIMBS; limb++) {
+            TABLE[start + limb] = (long) x[limb * LANES + lane] << TAG_BITS | tag;
+        }
     }
 
     private static int startOf(byte[] key) {
-        return ((int) LittleEndian.bitsFrom(key, 0) & (ENTRIES - 1)) * VectorLane.WORDS;
+        return ((int) LittleEndian.bitsFrom(key, 0) & (ENTRIES - 1)) * LIMBS;
     }
 
     private static long tagOf(byte[] key) {
-        return LittleEndian.bitsFrom(key, Integer.SIZE) << Integer.SIZE;
+        return LittleEndian.bitsFrom(key, 0) >>> (Long.SIZE - TAG_BITS);
     }
 }

@@ -10,7 +10,7 @@ final class SumTerms {
     /** The {@linkplain Addends#load choice} that adds nothing: the first term is always the identity. */
     static final int NOTHING = 0;
 
-    private final long[] table;
+    private final double[] table;
     private final Weights weights;
 
     private final PointDecoder decoder = new PointDecoder();
@@ -27,7 +27,7 @@ final class SumTerms {
      * use.
      */
     SumTerms(int capacity) {
-        table = new long[capacity * Addends.WORDS];
+        table = new double[capacity * Addends.WORDS];
         weights = new Weights(capacity);
         addends.set(new Points());
         addends.save(0, table, 0);
@@ -70,7 +70,7 @@ final class SumTerms {
         return weights;
     }
 
-    long[] table() {
+    double[] table() {
         return table;
     }
 

@@ -22,8 +22,8 @@ final class WeightedSum {
     private final PippengerBuckets[] buckets = new PippengerBuckets[LANES];
     private final int[] nextSnapshot = new int[LANES];
     private final int[] choices = new int[LANES];
-    private final long[] snapshots = new long[PippengerBuckets.largestDigit(MAX_WIDTH) * LANES * Points.WORDS];
-    private final long[] shares = new long[(2 * Weight.HALF_BITS / MIN_WIDTH + LANES) * Points.WORDS];
+    private final double[] snapshots = new double[PippengerBuckets.largestDigit(MAX_WIDTH) * LANES * Points.WORDS];
+    private final double[] shares = new double[(2 * Weight.HALF_BITS / MIN_WIDTH + LANES) * Points.WORDS];
     private final Points running = new Points();
     private final Points loaded = new Points();
     private final Addends addends = new Addends();

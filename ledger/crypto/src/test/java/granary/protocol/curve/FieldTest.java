@@ -14,17 +14,17 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class FieldTest {
-    private static final long MAGNITUDE_ONE = (1 << LIMB_BITS) + (1 << 17);
+    private static final long MAGNITUDE_ONE = (1L << (LIMB_BITS - 1)) + (1 << 15);
 
     private final Random random = new Random(1);
 
     @ParameterizedTest
-    @CsvSource({"1,1", "2,2", "3,2", "2,3", "1,7", "7,1"})
+    @CsvSource({"1,1", "1,2", "2,1", "1,3", "3,1"})
     void productsAreRightAndOfMagnitudeOneUpToTheLimitOfTheMagnitudes(int leftMagnitude, int rightMagnitude) {
         for (int round = 0; round < 2_000; round++) {
-            long[] a = element(leftMagnitude);
-            long[] b = element(rightMagnitude);
-            long[] product = a.clone();
+            double[] a = element(leftMagnitude);
+            double[] b = element(rightMagnitude);
+            double[] product = a.clone();
 
             Field.multiply(product, product, b);
 
@@ -36,12 +36,11 @@ class FieldTest {
         }
     }
 
-    @ParameterizedTest
-    @CsvSource({"1", "2"})
-    void squaresAreRightAndOfMagnitudeOneUpToTheLimitOfTheMagnitude(int magnitude) {
+    @Test
+    void squaresAreRightAndOfMagnitudeOne() {
         for (int round = 0; round < 2_000; round++) {
-            long[] a = element(magnitude);
-            long[] square = a.clone();
+            double[] a = element(1);
+            double[] square = a.clone();
 
             Field.square(square, square);
 
@@ -53,13 +52,13 @@ class FieldTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"1,1", "2,2", "1,7", "7,1", "7,7"})
+    @CsvSource({"1,1", "2,2", "1,6", "6,1", "3,4"})
     void differencesAreRightAndOfMagnitudeOneAndMayOverwriteTheirOperands(int leftMagnitude, int rightMagnitude) {
         for (int round = 0; round < 2_000; round++) {
-            long[] a = element(leftMagnitude);
-            long[] b = element(rightMagnitude);
-            long[] sum = b.clone();
-            long[] difference = a.clone();
+            double[] a = element(leftMagnitude);
+            double[] b = element(rightMagnitude);
+            double[] sum = b.clone();
+            double[] difference = a.clone();
 
             Field.addAndSubtract(sum, difference, difference, sum);
 
@@ -76,7 +75,7 @@ class FieldTest {
     @Test
     void zeroAndOddAreToldAtTheLimbsBounds() {
         for (int round = 0; round < 2_000; round++) {
-            long[] element = element(7);
+            double[] element = element(7);
             for (int lane = 0; lane < LANES; lane++) {
                 assertZeroAndOdd(element, lane);
             }
@@ -86,33 +85,35 @@ class FieldTest {
     /** The limbs are carried, or else borrow at random from the next, as those of a sum may. */
     @Test
     void zeroAndOddAreToldAroundEveryMultipleOfThePrime() {
-        for (int multiple = 0; multiple <= 7 * 64; multiple++) {
-            for (int offset = multiple == 0 ? 0 : -40; offset <= 40; offset++) {
+        for (int multiple = -3; multiple <= 3; multiple++) {
+            for (int offset = -40; offset <= 40; offset++) {
                 BigInteger number = PRIME.multiply(BigInteger.valueOf(multiple)).add(BigInteger.valueOf(offset));
                 assertZeroAndOdd(spread(number, 0), 0);
-                assertZeroAndOdd(spread(number, 6), 0);
+                assertZeroAndOdd(spread(number, 2), 0);
             }
-            for (int bit = 0; bit < 255; bit++) {
+            for (int bit = 0; bit < 254; bit++) {
                 BigInteger number = PRIME.multiply(BigInteger.valueOf(multiple)).add(BigInteger.TWO.pow(bit));
-                assertThat(VectorLane.isZero(spread(number, 6), 0)).isFalse();
+                assertThat(VectorLane.isZero(spread(number, 2), 0)).isFalse();
             }
         }
     }
 
     @Test
     void savedNumbersComeBackInAnyLane() {
-        long[] element = element(7);
-        var saved = new long[LANES * VectorLane.WORDS];
-        long[] loaded = element(7);
+        double[] element = element(7);
+        var saved = new double[LANES * LIMBS];
+        double[] loaded = element(7);
 
         for (int lane = 0; lane < LANES; lane++) {
-            VectorLane.save(element, lane, saved, lane * VectorLane.WORDS);
-            VectorLane.load(loaded, LANES - 1 - lane, saved, lane * VectorLane.WORDS);
+            VectorLane.save(element, lane, saved, lane * LIMBS);
+            VectorLane.load(loaded, LANES - 1 - lane, saved, lane * LIMBS, lane % 2 == 0 ? 1 : -1);
         }
-        Field.unpack(loaded);
 
         for (int lane = 0; lane < LANES; lane++) {
-            assertThat(value(loaded, LANES - 1 - lane)).isEqualTo(value(element, lane));
+            assertThat(value(loaded, LANES - 1 - lane))
+                    .isEqualTo(value(element, lane)
+                            .multiply(BigInteger.valueOf(lane % 2 == 0 ? 1 : -1))
+                            .mod(PRIME));
         }
     }
 
@@ -121,7 +122,7 @@ class FieldTest {
         for (int bits = 0; bits <= 256; bits++) {
             BigInteger ones = BigInteger.TWO.pow(bits).subtract(BigInteger.ONE);
             for (BigInteger number : new BigInteger[] {ones, new BigInteger(bits, random)}) {
-                long[] element = Field.zero();
+                double[] element = Field.zero();
 
                 VectorLane.write(element, LANES - 1, LittleEndian.bytes(number));
 
@@ -134,9 +135,9 @@ class FieldTest {
 
     @Test
     void powersAreThoseThatTheyClaimToBe() {
-        long[] base = element(1);
-        long[] root = Field.zero();
-        long[] inverse = Field.zero();
+        double[] base = element(1);
+        double[] root = Field.zero();
+        double[] inverse = Field.zero();
 
         new Powers().nearRoot(root, base);
         new Powers().invert(inverse, base);
@@ -147,49 +148,52 @@ class FieldTest {
         }
     }
 
-    private static void assertZeroAndOdd(long[] element, int lane) {
+    private static void assertZeroAndOdd(double[] element, int lane) {
         BigInteger value = value(element, lane);
         assertThat(VectorLane.isZero(element, lane)).isEqualTo(value.signum() == 0);
         assertThat(VectorLane.isOdd(element, lane)).isEqualTo(value.testBit(0));
     }
 
-    private long[] spread(BigInteger number, int maxBorrowed) {
-        long[] element = Field.zero();
+    private double[] spread(BigInteger number, int maxBorrowed) {
+        double[] element = Field.zero();
         BigInteger rest = number;
         for (int limb = LIMBS - 1; limb > 0; limb--) {
             long whole = rest.shiftRight(limb * LIMB_BITS).longValueExact();
-            element[limb * LANES] = Math.max(0, whole - random.nextInt(maxBorrowed + 1));
-            rest = rest.subtract(BigInteger.valueOf(element[limb * LANES]).shiftLeft(limb * LIMB_BITS));
+            element[limb * LANES] = (double) (whole - random.nextInt(maxBorrowed + 1));
+            rest = rest.subtract(
+                    BigInteger.valueOf((long) element[limb * LANES]).shiftLeft(limb * LIMB_BITS));
         }
-        element[0] = rest.longValueExact();
+        element[0] = (double) rest.longValueExact();
         return element;
     }
 
-    private static void assertMagnitudeOne(long[] element) {
-        assertThat(Arrays.stream(element)).allMatch(limb -> limb >= 0 && limb <= MAGNITUDE_ONE);
+    private static void assertMagnitudeOne(double[] element) {
+        assertThat(Arrays.stream(element)).allMatch(limb -> limb == Math.rint(limb) && Math.abs(limb) <= MAGNITUDE_ONE);
     }
 
-    /** A lane has every limb at the top, or at the bottom, or at either, or anywhere between. */
-    private long[] element(int magnitude) {
+    /** A lane has every limb at the top, or at the bottom, or at either, or at a power of two, which ties a rounding, or anywhere between. */
+    private double[] element(int magnitude) {
         long bound = magnitude * MAGNITUDE_ONE;
-        long[] element = Field.zero();
+        double[] element = Field.zero();
         for (int lane = 0; lane < LANES; lane++) {
-            int kind = random.nextInt(4);
+            int kind = random.nextInt(5);
             for (int limb = 0; limb < LIMBS; limb++) {
-                element[limb * LANES + lane] = switch (kind) {
-                    case 0 -> bound;
-                    case 1 -> 0;
-                    case 2 -> random.nextBoolean() ? bound : 0;
-                    default -> random.nextLong(bound + 1);
-                };
+                element[limb * LANES + lane] = (double)
+                        switch (kind) {
+                            case 0 -> bound;
+                            case 1 -> -bound;
+                            case 2 -> random.nextBoolean() ? bound : -bound;
+                            case 3 -> (1L << random.nextInt(LIMB_BITS)) * random.nextInt(-1, 2);
+                            default -> random.nextLong(-bound, bound + 1);
+                        };
             }
         }
         return element;
     }
 
-    private static BigInteger value(long[] element, int lane) {
+    private static BigInteger value(double[] element, int lane) {
         var limbs = new long[LIMBS];
-        Arrays.setAll(limbs, limb -> element[limb * LANES + lane]);
+        Arrays.setAll(limbs, limb -> (long) element[limb * LANES + lane]);
         return join(limbs).mod(PRIME);
     }
 

@@ -27,7 +27,7 @@ class RootHintsTest {
             var expected = new Points();
             boolean verdict = decoder.decode(expected, encodings);
             onCurve += verdict ? 1 : 0;
-            for (long[] hint : hintsFor(expected.x)) {
+            for (double[] hint : hintsFor(expected.x)) {
                 hintAtTheBase();
                 RootHints.save(encodings[lane], hint, lane);
                 var found = new Points();
@@ -65,10 +65,10 @@ class RootHintsTest {
     }
 
     /** Returns the root times each fourth root of one, and two numbers that are no root. */
-    private List<long[]> hintsFor(long[] root) {
+    private List<double[]> hintsFor(double[] root) {
         var hints = new ArrayList<>(List.of(Field.zero(), VectorLane.constant(new BigInteger(255, random)), root));
         while (hints.size() < 6) {
-            long[] turned = Field.zero();
+            double[] turned = Field.zero();
             Field.multiply(turned, hints.getLast(), Curve.ROOT_OF_MINUS_ONE);
             hints.add(turned);
         }
@@ -83,8 +83,8 @@ class RootHintsTest {
         RootHints.save(Curve.BASE, base.x, 0);
     }
 
-    private static boolean areEqual(long[] a, long[] b) {
-        long[] difference = Field.zero();
+    private static boolean areEqual(double[] a, double[] b) {
+        double[] difference = Field.zero();
         Field.addAndSubtract(Field.zero(), difference, a, b);
         return IntStream.range(0, LANES).allMatch(lane -> VectorLane.isZero(difference, lane));
     }
