@@ -1,5 +1,7 @@
 package granary.execution.supply;
 
+import static java.util.Objects.requireNonNull;
+
 import granary.execution.ledger.PackedTransactions;
 import granary.protocol.batch.Piece;
 import granary.protocol.certificate.BatchHeader;
@@ -7,6 +9,7 @@ import granary.protocol.certificate.SignedHeader;
 import granary.protocol.crypto.Hash;
 import granary.protocol.evidence.Evidence;
 import granary.protocol.genesis.NodeId;
+import granary.protocol.port.Clock;
 import granary.protocol.port.Workers;
 import granary.protocol.verify.BatchVerdict;
 import granary.protocol.verify.BatchVerdict.ProvenVoid;
@@ -34,7 +37,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decodes and checks batches in tasks. Ordered batches always go first, and those that are only forwarded never take more
  * than half of the tasks. Batches share a task, because a signature costs a quarter less among 2,000 than among 450, and half
- * as much as among 90. A forwarded batch therefore waits for company, but only while another task of its kind is running.
+ * as much as among 90. Forwarded batches therefore wait for company: for the {@link CheckDelay}, and while another task of their
+ * kind is running, unless they fill a task.
  */
 final class BatchChecker {
     /** The tasks that may check batches at once. */
@@ -44,7 +48,7 @@ final class BatchChecker {
     private static final int TASK_WEIGHT = 2 * BatchHeader.MAX_WEIGHT;
 
     /** The most batches in one task. */
-    private static final int TASK_BATCHES = 16;
+    private static final int TASK_BATCHES = 64;
 
     /** A batch whose header and pieces have been verified. */
     record Ordered(BatchDelivery delivery, SignedHeader signed, List<Verified<Piece>> pieces) implements Awaited {}
@@ -72,18 +76,22 @@ final class BatchChecker {
             implements Checked {}
 
     private final Workers workers;
+    private final Clock clock;
+    private final CheckDelay delay = new CheckDelay();
     private final Consumer<List<Checked>> done;
     private final Deque<Awaited> ordered = new ArrayDeque<>();
     private final LinkedHashMap<Hash, Unordered> unordered = new LinkedHashMap<>();
     private int tasks;
     private int unorderedTasks;
+    private boolean isTimed;
 
     /** Tasks read this. A later epoch's verifier judges an earlier batch alike. */
     private volatile Verifier verifier;
 
-    BatchChecker(Verifier verifier, Workers workers, Consumer<List<Checked>> done) {
+    BatchChecker(Verifier verifier, Workers workers, Clock clock, Consumer<List<Checked>> done) {
         this.verifier = verifier;
         this.workers = workers;
+        this.clock = clock;
         this.done = done;
     }
 
@@ -96,7 +104,16 @@ final class BatchChecker {
     }
 
     void add(Unordered batch) {
+        batch.delivery.queuedMillis = clock.steadyMillis();
         unordered.put(batch.delivery.batch, batch);
+    }
+
+    void onOrdered(BatchDelivery delivery) {
+        if (delivery.queuedMillis != null) {
+            delay.onOrdered(
+                    clock.steadyMillis() - delivery.queuedMillis,
+                    verifier.epoch().timing().tickMillis());
+        }
     }
 
     /** Takes an unordered batch back, unless its task has begun. */
@@ -122,7 +139,9 @@ final class BatchChecker {
             }
             run(() -> checkAwaited(group), () -> {});
         }
-        while (tasks < MAX_TASKS / 2 && !unordered.isEmpty() && (unorderedTasks == 0 || unorderedFillTask())) {
+        while (tasks < MAX_TASKS / 2
+                && !unordered.isEmpty()
+                && (unorderedFillTask() || (unorderedTasks == 0 && hasWaited()))) {
             var group = new ArrayList<Unordered>();
             for (int weight = 0; !fillsTask(group.size(), weight) && !unordered.isEmpty(); ) {
                 group.add(unordered.pollFirstEntry().getValue());
@@ -131,6 +150,21 @@ final class BatchChecker {
             unorderedTasks++;
             run(() -> checkUnordered(group), () -> unorderedTasks--);
         }
+    }
+
+    /** Whether the oldest unordered batch has waited long enough. If not, a timer will dispatch it. */
+    private boolean hasWaited() {
+        long leftMillis = requireNonNull(unordered.firstEntry().getValue().delivery.queuedMillis)
+                + delay.millis()
+                - clock.steadyMillis();
+        if (leftMillis > 0 && !isTimed) {
+            isTimed = true;
+            clock.after(leftMillis, () -> {
+                isTimed = false;
+                dispatch();
+            });
+        }
+        return leftMillis <= 0;
     }
 
     private boolean unorderedFillTask() {

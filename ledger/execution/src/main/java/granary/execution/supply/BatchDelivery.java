@@ -25,6 +25,10 @@ final class BatchDelivery {
     @Nullable
     CertifiedBatch certified;
 
+    /** When it was queued to be checked ahead of its block, if it was. */
+    @Nullable
+    Long queuedMillis;
+
     long orderedMillis;
     long blockMillis;
 

@@ -85,7 +85,7 @@ final class BatchFetcher implements EarlyFetcher.Owner {
                 new ForwardedPieces(verifier.batches().code(), epoch.storage().faults(), epoch.capacity());
         lateForwarders = new LateForwarders(host.clock());
         prefetch = new PrefetchBudget(verifier.epoch(), host.clock());
-        checker = new BatchChecker(verifier, host.workers(), this::onChecked);
+        checker = new BatchChecker(verifier, host.workers(), host.clock(), this::onChecked);
         earlyFetcher = new EarlyFetcher(verifier, host, forwarded, prefetch, this);
     }
 
@@ -224,6 +224,7 @@ final class BatchFetcher implements EarlyFetcher.Owner {
         BatchDelivery delivery = early == null ? new BatchDelivery(batch) : early;
         delivery.certified = certified;
         delivery.blockMillis = blockMillis;
+        checker.onOrdered(delivery);
         if (delivery.transactions == null) {
             delivery.orderedMillis = host.clock().steadyMillis();
             awaited.put(batch, delivery);

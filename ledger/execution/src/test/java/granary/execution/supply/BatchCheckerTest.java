@@ -9,6 +9,7 @@ import granary.protocol.crypto.Ed25519;
 import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.Signature;
 import granary.protocol.genesis.NodeId;
+import granary.protocol.port.Clock;
 import granary.protocol.port.Workers;
 import granary.protocol.verify.Verifier;
 import java.util.ArrayList;
@@ -17,13 +18,17 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** No task ever ends here, so these count how many are begun. */
-class BatchCheckerTest implements Workers {
+class BatchCheckerTest implements Workers, Clock {
     private final BatchChecker checker =
-            new BatchChecker(new Verifier(new Fixture(List.of(0L)).genesis, Ed25519.SCHEME), this, _ -> {});
+            new BatchChecker(new Verifier(new Fixture(List.of(0L)).genesis, Ed25519.SCHEME), this, this, _ -> {});
     private int begun;
     private int added;
+    private long nowMillis;
+    private final TreeMap<Long, Runnable> timers = new TreeMap<>();
 
     @Test
     void anOrderedBatchBeginsAtOnceBehindAnyNumberOfUnorderedOnes() {
@@ -45,7 +50,7 @@ class BatchCheckerTest implements Workers {
     }
 
     @Test
-    void forwardedBatchesWaitForCompanyOnlyBehindARunningTask() {
+    void withNoLeadForwardedBatchesWaitForCompanyOnlyBehindARunningTask() {
         var begunAfterEach = new ArrayList<Integer>();
         for (int batch = 0; batch < 5; batch++) {
             addUnordered(1, BatchHeader.MAX_WEIGHT / 2);
@@ -53,6 +58,46 @@ class BatchCheckerTest implements Workers {
         }
 
         assertThat(begunAfterEach).containsExactly(1, 1, 1, 1, 2);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"60, 20", "60000, 50"})
+    void forwardedBatchesWaitForAThirdOfTheirUsualLeadAndAtMostHalfATick(long leadMillis, long expectedMillis) {
+        orderManyAfter(leadMillis);
+
+        addUnordered(1, 1);
+        addUnordered(1, 1);
+        assertThat(begun).isZero();
+        assertThat(timers.keySet()).containsExactly(nowMillis + expectedMillis);
+
+        nowMillis += expectedMillis;
+        timers.firstEntry().getValue().run();
+        assertThat(begun).isEqualTo(1);
+    }
+
+    @Test
+    void forwardedBatchesThatFillATaskDoNotWait() {
+        orderManyAfter(90);
+
+        addUnordered(2, BatchHeader.MAX_WEIGHT);
+
+        assertThat(begun).isEqualTo(1);
+    }
+
+    @Override
+    public long wallMillis() {
+        return nowMillis;
+    }
+
+    @Override
+    public long steadyMillis() {
+        return nowMillis;
+    }
+
+    @Override
+    public Timer after(long delayMillis, Runnable event) {
+        timers.put(nowMillis + delayMillis, event);
+        return Timer.NONE;
     }
 
     @Override
@@ -63,6 +108,15 @@ class BatchCheckerTest implements Workers {
     @Override
     public <T> void runInBackground(Supplier<T> task, Consumer<T> done) {
         throw new AssertionError("learners could hold up a batch there");
+    }
+
+    private void orderManyAfter(long leadMillis) {
+        var delivery = new BatchDelivery(Hash.ZERO);
+        delivery.queuedMillis = nowMillis;
+        nowMillis += leadMillis;
+        for (int batch = 0; batch < 1000; batch++) {
+            checker.onOrdered(delivery);
+        }
     }
 
     private void addUnordered(int batches, int work) {
