@@ -17,15 +17,18 @@ public final class HashWarmUpWorkload {
     /** These counts leave a last vector that is nearly empty, and one that is nearly full. */
     private static final int[] COUNTS = {33, 47};
 
+    /** Eight lanes take twice as long as a processor's SHA instructions, and finding that out costs seconds at each start. */
+    private static final int MIN_LANES = 16;
+
     private final byte[] inputs = new byte[8192];
 
     private HashWarmUpWorkload() {
         new SplittableRandom(1).nextBytes(inputs);
     }
 
-    /** Returns empty if this JVM was started without the Vector API, or the processor's vectors are narrow. */
+    /** Returns empty if this JVM was started without the Vector API, or the processor lacks AVX-512. */
     public static Optional<HashWarmUpWorkload> begin() {
-        return VectorSupport.areWide() ? Optional.of(new HashWarmUpWorkload()) : Optional.empty();
+        return VectorSupport.areWide() && Sha256Lanes.LANES >= MIN_LANES ? Optional.of(new HashWarmUpWorkload()) : Optional.empty();
     }
 
     public byte[] hashOneByOne() {

@@ -22,6 +22,7 @@ final class EchoSender {
     private final RecoveryRounds recovery;
     private @Nullable BlockHeader echoed;
     private boolean signed;
+    private long broadcastMillis;
 
     EchoSender(NodeIdentity identity, Host host, BlockLog log, RecoveryRounds recovery) {
         this.recovery = recovery;
@@ -42,7 +43,7 @@ final class EchoSender {
         if (!tip.equals(echoed)) {
             echoed = tip;
             signed = false;
-            repeat();
+            broadcast();
         }
         if (!signed && tip.epoch() > identity.epoch().number()) {
             // A log that has restarted from this block has only its header, until the gap's top is filled.
@@ -55,8 +56,16 @@ final class EchoSender {
         }
     }
 
-    void repeat() {
+    /** While blocks keep coming, each echo repeats the earlier ones. */
+    void repeatIfQuiet() {
+        if (host.clock().steadyMillis() - broadcastMillis > 2 * identity.epoch().timing().tickMillis()) {
+            broadcast();
+        }
+    }
+
+    private void broadcast() {
         if (echoed != null && !recovery.isStopped()) {
+            broadcastMillis = host.clock().steadyMillis();
             host.network().sendToAll(Audience.of(identity, host.membership()), new ExecutionMessage.Echoed(echoed));
         }
     }

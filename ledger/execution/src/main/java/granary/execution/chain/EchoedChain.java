@@ -297,7 +297,7 @@ public final class EchoedChain {
             server.serveParked();
             return;
         }
-        echoes.repeat();
+        echoes.repeatIfQuiet();
         recovery.repeatStop();
         outgrown |= log.top().epoch() < opening.epoch() && ++ticksWithoutBlock > MAX_TICKS_BELOW_OPENING;
         tipFinalization.tick();
