@@ -85,9 +85,6 @@ public final class NodeProcess {
         }));
         host.serveOperator(operatorAddress);
         SignatureWarmUp.start();
-        if (self.layer() == Layer.EXECUTION) {
-            HashWarmUp.start();
-        }
         LOG.info(
                 "{} is listening on {}:{}, and for its operator on {}:{}, as process {} of release {}",
                 self,

@@ -27,9 +27,6 @@ public enum HashDomain {
     OPENING_PAYLOAD(14),
     LIST(20);
 
-    /** This is set by a {@link HashWarmUpWorkload}. It changes no hash. */
-    private static volatile boolean lanesApproved;
-
     private final byte tag;
 
     HashDomain(int tag) {
@@ -89,11 +86,7 @@ public enum HashDomain {
 
     /** Begins to hash exactly so many inputs, wherever they lie. Inputs of similar lengths are the cheapest. */
     public Row row(int count, byte[] target, int targetOffset) {
-        return new Row(count, target, targetOffset, lanesApproved);
-    }
-
-    static void approveLanes() {
-        lanesApproved = true;
+        return new Row(count, target, targetOffset);
     }
 
     /**
@@ -102,27 +95,26 @@ public enum HashDomain {
      */
     public final class Row {
         private final TaggedSha256 single = TaggedSha256.ofThread();
+        private final @Nullable Sha256Group group = single.emptyGroup();
         private final byte[] target;
-        private final @Nullable Sha256Lanes lanes;
         private int targetOffset;
-        private int leftForLanes;
+        private int left;
 
-        Row(int count, byte[] target, int targetOffset, boolean inLanes) {
+        private Row(int count, byte[] target, int targetOffset) {
             this.target = target;
             this.targetOffset = targetOffset;
-            leftForLanes = inLanes ? Sha256Lanes.worthwhile(count) : 0;
-            lanes = leftForLanes > 0 ? Sha256Lanes.empty() : null;
+            left = count;
         }
 
         public void add(byte[] source, int offset, int length) {
-            if (lanes == null || leftForLanes == 0) {
+            if (group == null) {
                 single.hashInto(tag, source, offset, length, target, targetOffset);
                 targetOffset += Hash.BYTES;
                 return;
             }
-            int waiting = lanes.add(source, offset, length);
-            if (--leftForLanes == 0 || waiting == Sha256Lanes.LANES) {
-                lanes.hash(tag, target, targetOffset);
+            int waiting = group.add(tag, source, offset, length);
+            if (--left <= 0 || waiting == Sha256Group.MAX_INPUTS) {
+                group.hash(target, targetOffset);
                 targetOffset += waiting * Hash.BYTES;
             }
         }

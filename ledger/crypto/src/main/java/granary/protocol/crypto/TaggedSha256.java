@@ -4,6 +4,7 @@ import java.security.DigestException;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.security.NoSuchProviderException;
+import org.jspecify.annotations.Nullable;
 
 /** One thread's SHA-256 of a tag and an input, by the JDK. It allocates nothing but the hashes that it returns. */
 final class TaggedSha256 {
@@ -14,8 +15,21 @@ final class TaggedSha256 {
     /** A short input is joined to its tag here, since the JDK takes an eighth longer for two updates than for one. */
     private final byte[] joined = new byte[512];
 
+    private @Nullable Sha256Group group;
+
     static TaggedSha256 ofThread() {
         return OF_THREAD.get();
+    }
+
+    /** Returns this thread's group, or null in a JVM without {@link Sha256Core#OPEN_FLAG}. */
+    @Nullable
+    Sha256Group emptyGroup() {
+        if (group != null) {
+            group.clear();
+        } else if (Sha256Core.IS_OPEN) {
+            group = new Sha256Group();
+        }
+        return group;
     }
 
     static MessageDigest newDigest() {

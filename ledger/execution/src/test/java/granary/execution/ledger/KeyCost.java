@@ -4,7 +4,6 @@ import com.sun.management.ThreadMXBean;
 import granary.execution.archive.StoredKeyLogs;
 import granary.protocol.chain.BlockHeader;
 import granary.protocol.codec.Bytes;
-import granary.protocol.crypto.HashWarmUpWorkload;
 import granary.protocol.crypto.PublicKey;
 import granary.protocol.genesis.Timing;
 import granary.protocol.keys.Claim;
@@ -29,7 +28,7 @@ import java.util.stream.Stream;
  * them with claims, until the standard window has been full for a while. It asserts no speed, and no test runs it:
  *
  * <pre>
- * java --add-modules=jdk.incubator.vector -Xmx8g -cp "$(scripts/test-classpath)" granary.execution.ledger.KeyCost 4000 1 500
+ * java --add-opens=java.base/sun.security.provider=ALL-UNNAMED -Xmx8g -cp "$(scripts/test-classpath)" granary.execution.ledger.KeyCost 4000 1 500
  * </pre>
  */
 public final class KeyCost {
@@ -44,10 +43,6 @@ public final class KeyCost {
 
     /** The arguments are the transfers in a block, the keys in a claim, and the age of its time in milliseconds. */
     public static void main(String[] arguments) {
-        HashWarmUpWorkload.begin().ifPresent(workload -> {
-            Stream.generate(workload::hashTogether).limit(20_000).forEach(_ -> {});
-            workload.approve();
-        });
         new KeyCost()
                 .measure(Integer.parseInt(arguments[0]), Integer.parseInt(arguments[1]), Long.parseLong(arguments[2]));
     }

@@ -3,7 +3,6 @@ package granary.execution.ledger;
 import com.sun.management.ThreadMXBean;
 import granary.protocol.chain.BlockHeader;
 import granary.protocol.codec.Bytes;
-import granary.protocol.crypto.HashWarmUpWorkload;
 import granary.protocol.keys.Claim;
 import granary.protocol.keys.Fingerprint;
 import granary.protocol.keys.KeyLog;
@@ -31,7 +30,7 @@ import java.util.stream.Stream;
  * Measures what the ledger alone costs on the applying thread, outside any network. It asserts no speed, and no test runs it:
  *
  * <pre>
- * java --add-modules=jdk.incubator.vector -cp "$(scripts/test-classpath)" granary.execution.ledger.LedgerCost zipf
+ * java --add-opens=java.base/sun.security.provider=ALL-UNNAMED -cp "$(scripts/test-classpath)" granary.execution.ledger.LedgerCost zipf
  * </pre>
  */
 public final class LedgerCost {
@@ -63,12 +62,6 @@ public final class LedgerCost {
 
     /** The argument is zipf, keyed, uniform, hot, cold, widest or catalogues. */
     public static void main(String[] arguments) {
-        if (!Boolean.getBoolean("noLanes")) {
-            HashWarmUpWorkload.begin().ifPresent(workload -> {
-                Stream.generate(workload::hashTogether).limit(20_000).forEach(_ -> {});
-                workload.approve();
-            });
-        }
         new LedgerCost().measure(arguments[0]);
     }
 

@@ -17,7 +17,6 @@ import granary.protocol.register.LeafRange;
 import granary.protocol.state.Attestation;
 import granary.protocol.state.Seal;
 import granary.runtime.ClientRuntime;
-import granary.runtime.HashWarmUp;
 import granary.runtime.SetupException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -58,7 +57,6 @@ public final class AuditCommand extends BaseCommand implements Callable<Integer>
     public Integer call() throws InterruptedException {
         Duration timeout = TimeoutOption.of(timeoutSeconds);
         try (LedgerAccess ledger = LedgerAccess.open(common.dir())) {
-            HashWarmUp.start();
             AuditStart start = checkpoints.start(ledger);
             Optional<Attestation> end = checkpoints.end(ledger, start);
             end = end.isPresent() ? end : freshSeal(ledger, timeout).map(Seal::attestation);

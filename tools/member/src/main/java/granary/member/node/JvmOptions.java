@@ -3,6 +3,7 @@ package granary.member.node;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.management.OperatingSystemMXBean;
+import granary.protocol.crypto.Sha256Core;
 import granary.protocol.curve.VectorSupport;
 import granary.protocol.genesis.Capacity;
 import granary.protocol.genesis.Layer;
@@ -31,6 +32,7 @@ public final class JvmOptions {
             "--enable-native-access=ALL-UNNAMED",
             "--sun-misc-unsafe-memory-access=allow",
             VectorSupport.EXPORT_FLAG,
+            Sha256Core.OPEN_FLAG,
             "-XX:+ExitOnOutOfMemoryError",
             // The JVM's counters let jstat watch a node. They are off because they live in a mapped file, and a busy
             // disk can stall a collection that updates them. Turn them on in GRANARY_NODE_JAVA_OPTS to study a node.
@@ -60,6 +62,7 @@ public final class JvmOptions {
             "sun/security/provider/SHA*.*",
             "sun/security/provider/DigestBase.*",
             "com/sun/crypto/provider/*.*",
+            "granary/protocol/crypto/Sha256*.*",
             "granary/protocol/curve/Field.*",
             "granary/protocol/curve/VectorLane.*",
             "granary/protocol/curve/Scalar.*",

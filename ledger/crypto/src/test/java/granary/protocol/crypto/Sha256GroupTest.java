@@ -6,14 +6,19 @@ import java.util.SplittableRandom;
 import java.util.function.IntSupplier;
 import org.junit.jupiter.api.Test;
 
-class Sha256LanesTest {
+class Sha256GroupTest {
     private final SplittableRandom random = new SplittableRandom(1);
 
     @Test
-    void agreesWithTheJdkAtEveryLengthOfThreeWindows() {
+    void testsRunAsNodesDo() {
+        assertThat(Sha256Core.IS_OPEN).isTrue();
+    }
+
+    @Test
+    void agreesWithTheJdkAtEveryLength() {
         for (int length = 0; length < 2300; length++) {
             int same = length;
-            assertAgrees(Sha256Lanes.LANES, () -> same);
+            assertAgrees(Sha256Group.MAX_INPUTS, () -> same);
         }
     }
 
@@ -35,9 +40,9 @@ class Sha256LanesTest {
 
     @Test
     void anAbandonedRowLeavesNothingBehind() {
-        HashDomain.LEAF.new Row(64, new byte[64 * Hash.BYTES], 0, true).add(new byte[9], 0, 9);
+        HashDomain.LEAF.row(64, new byte[64 * Hash.BYTES], 0).add(new byte[9], 0, 9);
 
-        assertAgrees(Sha256Lanes.LANES, () -> 64);
+        assertAgrees(Sha256Group.MAX_INPUTS, () -> 64);
     }
 
     /** Each input ends where its array does, so reading past it would throw. */
@@ -45,7 +50,7 @@ class Sha256LanesTest {
         HashDomain domain = HashDomain.values()[random.nextInt(HashDomain.values().length)];
         var expected = new byte[count * Hash.BYTES + 2];
         var actual = new byte[expected.length];
-        HashDomain.Row row = domain.new Row(count, actual, 1, true);
+        HashDomain.Row row = domain.row(count, actual, 1);
         for (int i = 0; i < count; i++) {
             int offset = random.nextInt(3);
             var source = new byte[offset + lengths.getAsInt()];

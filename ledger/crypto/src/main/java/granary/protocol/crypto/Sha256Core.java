@@ -1,0 +1,81 @@
+package granary.protocol.crypto;
+
+import static java.lang.invoke.MethodType.methodType;
+
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+
+/**
+ * The JDK's own compression function of SHA-256, with one state. It uses the processor's SHA instructions. A
+ * {@link java.security.MessageDigest} buffers, pads and resets around it, which for a pair of nodes takes nearly as long again. See
+ * journal/hashing-in-groups.md.
+ */
+public final class Sha256Core {
+    /** A JVM without this flag hashes through {@link java.security.MessageDigest}, with the same results. */
+    public static final String OPEN_FLAG = "--add-opens=java.base/sun.security.provider=ALL-UNNAMED";
+
+    static final boolean IS_OPEN = Object.class.getModule().isOpen("sun.security.provider", Sha256Core.class.getModule());
+    static final int BLOCK_BYTES = 64;
+
+    private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
+
+    private final Object digest;
+    private final int[] state;
+    private final int[] firstState;
+
+    /** These are looked up at the first use, which never comes unless the package is open. */
+    private record Internals(MethodHandle create, MethodHandle state, MethodHandle compress) {
+        static final Internals FOUND = find();
+
+        private static Internals find() {
+            try {
+                Class<?> sha2 = Class.forName("sun.security.provider.SHA2");
+                MethodHandles.Lookup lookup = MethodHandles.privateLookupIn(sha2, MethodHandles.lookup());
+                return new Internals(
+                        lookup.findConstructor(Class.forName(sha2.getName() + "$SHA256"), methodType(void.class)),
+                        lookup.findGetter(sha2, "state", int[].class),
+                        lookup.findVirtual(sha2, "implCompress", methodType(void.class, byte[].class, int.class))
+                                .asType(methodType(void.class, Object.class, byte[].class, int.class)));
+            } catch (ReflectiveOperationException e) {
+                throw new IllegalStateException("this Java's SHA-256 is not that of JDK 25", e);
+            }
+        }
+    }
+
+    Sha256Core() {
+        try {
+            digest = Internals.FOUND.create.invoke();
+            state = (int[]) Internals.FOUND.state.invoke(digest);
+        } catch (Throwable e) {
+            throw unchecked(e);
+        }
+        firstState = state.clone();
+    }
+
+    void reset() {
+        System.arraycopy(firstState, 0, state, 0, Hash.BYTES / Integer.BYTES);
+    }
+
+    void compress(byte[] block, int offset) {
+        try {
+            Internals.FOUND.compress.invokeExact(digest, block, offset);
+        } catch (Throwable e) {
+            throw unchecked(e);
+        }
+    }
+
+    void copyHashTo(byte[] target, int offset) {
+        for (int word = 0; word < Hash.BYTES / Integer.BYTES; word++) {
+            WORDS.set(target, offset + word * Integer.BYTES, state[word]);
+        }
+    }
+
+    private static RuntimeException unchecked(Throwable thrown) {
+        if (thrown instanceof Error error) {
+            throw error;
+        }
+        return thrown instanceof RuntimeException exception ? exception : new IllegalStateException(thrown);
+    }
+}
