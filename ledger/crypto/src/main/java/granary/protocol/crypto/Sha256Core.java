@@ -16,7 +16,8 @@ public final class Sha256Core {
     /** A JVM without this flag hashes through {@link java.security.MessageDigest}, with the same results. */
     public static final String OPEN_FLAG = "--add-opens=java.base/sun.security.provider=ALL-UNNAMED";
 
-    static final boolean IS_OPEN = Object.class.getModule().isOpen("sun.security.provider", Sha256Core.class.getModule());
+    static final boolean IS_OPEN =
+            Object.class.getModule().isOpen("sun.security.provider", Sha256Core.class.getModule());
     static final int BLOCK_BYTES = 64;
 
     private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);

@@ -58,7 +58,8 @@ final class EchoSender {
 
     /** While blocks keep coming, each echo repeats the earlier ones. */
     void repeatIfQuiet() {
-        if (host.clock().steadyMillis() - broadcastMillis > 2 * identity.epoch().timing().tickMillis()) {
+        if (host.clock().steadyMillis() - broadcastMillis
+                > 2 * identity.epoch().timing().tickMillis()) {
             broadcast();
         }
     }
