@@ -6,7 +6,7 @@ Anything that is not this ledger's own idea should come from [a library](../docs
 |---|---|---|---|
 | Reed-Solomon coding | `protocol.erasure` | Java's libraries reached 45 MB/s, which is most of a core on every executor. Ours reaches 663 ([journal](erasure-code.md)) | Vectors made by ISA-L |
 | Batch verification of Ed25519 | `protocol.curve` | One check at a time would take the whole machine in a burst ([journal](batch-verification.md)) | Fuzzing against two libraries, which also judge every batch that fails |
-| SHA-256 of many inputs at once | `Sha256Lanes` | The JDK hashes one input at a time, and hashing was much of an executor's work ([journal](executor-cost.md)) | It is used only after it has agreed with the JDK and beaten it |
+| Padding for SHA-256, around the JDK's compression function | `Sha256Group` | A `MessageDigest` hashes one input at a time, and takes nearly twice as long for a short one ([journal](hashing-in-groups.md)) | Tests against `MessageDigest` at every length up to 2,300 bytes |
 | The layout of what is signed or hashed | `protocol.codec` | A signed value must have exactly one encoding, which Protocol Buffers do not promise | Golden vectors, a second reader in TypeScript, and fuzzing |
 | Merkle trees, in the shape of RFC 6962 | `MerkleTree`, `execution.ledger` | Their proofs are part of the ledger's formats, and the executors update them in place | The simulator's model, which hashes for itself |
 | Token buckets and fair queues | `protocol.limit` | A layer may use no clock, thread or floating point of its own, and it charges work after doing it ([journal](metering.md)). `TokenBucket` is the only rate limiter | Unit tests and the flooding scenarios |

@@ -15,7 +15,7 @@ import java.util.List;
 public final class BatchBytes {
     private static final int LENGTH_BYTES = 2;
 
-    /** This many bodies fill the lanes of the widest vectors twice. */
+    /** So many bodies are hashed together, and their objects still fit the processor's cache. */
     private static final int PARSED_AT_ONCE = 32;
 
     /** The work that a return adds for the two Merkle paths of its evidence, which take up to 95 hashes. */

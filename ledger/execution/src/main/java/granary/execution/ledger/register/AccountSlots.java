@@ -1,6 +1,7 @@
 package granary.execution.ledger.register;
 
 import granary.execution.ledger.dedup.KeyedHash;
+import java.util.Arrays;
 
 /**
  * A hash table from an account's number to its slot. It finds an account with one cache miss, where the sorted
@@ -55,14 +56,23 @@ final class AccountSlots {
         return slotOf(part[at]);
     }
 
-    /** Adds the accounts among the first so many leaves. The table must be empty. */
+    /**
+     * Adds the accounts among the first so many leaves. The table must be empty. They are first listed by part, because a part
+     * fits the processor's cache and the table does not.
+     */
     void addAll(int slots) {
         for (int slot = 0; slot < slots; slot++) {
             EncodedAccount account = leaves.account(slot);
             if (account != null) {
-                add(account.number(), slot);
+                long hash = keyedHash.of(account.number());
+                int index = partOf(hash);
+                if (3L * ++sizes[index] > 2L * parts[index].length) {
+                    parts[index] = Arrays.copyOf(parts[index], 2 * parts[index].length);
+                }
+                parts[index][sizes[index] - 1] = itemOf(hash, slot);
             }
         }
+        Arrays.setAll(parts, index -> tableOf(parts[index], parts[index].length));
     }
 
     /** The account must be new. */
@@ -70,13 +80,7 @@ final class AccountSlots {
         long hash = keyedHash.of(number);
         int index = partOf(hash);
         if (3L * ++sizes[index] > 2L * parts[index].length) {
-            var larger = new long[2 * parts[index].length];
-            for (long item : parts[index]) {
-                if (item != 0) {
-                    larger[placeOf(0, item, larger)] = item;
-                }
-            }
-            parts[index] = larger;
+            parts[index] = tableOf(parts[index], 2 * parts[index].length);
         }
         parts[index][placeOf(0, hash, parts[index])] = itemOf(hash, slot);
     }
@@ -85,6 +89,16 @@ final class AccountSlots {
         long hash = keyedHash.of(number);
         long[] part = parts[partOf(hash)];
         part[placeOf(itemOf(hash, from), hash, part)] = itemOf(hash, to);
+    }
+
+    private static long[] tableOf(long[] items, int length) {
+        var table = new long[length];
+        for (long item : items) {
+            if (item != 0) {
+                table[placeOf(0, item, table)] = item;
+            }
+        }
+        return table;
     }
 
     /** Returns the first place from the hash's home on that has this item, which is zero for a free place. */
