@@ -15,8 +15,20 @@ would have to be read for ever anyway. So there are two forms behind the one lis
 
 **Attestations are still filed.** The plan was to drop them after eight days. No peer has them, and nothing may go by age alone, so `ClosedAttestations` and `SetAsideRows` stay.
 
+**A file is deleted by raising its kind's floor,** which is one synced row. The files below it are removed afterwards, and again at each start, so no crash leaves half a deletion.
+Taking them off the list was the plan, but five readers take an unlisted file for one that has no rows. They stay listed, and read as lost. Nothing raises a floor yet.
+Before one is raised for proof files, `PackReader` must learn to do without them, or it will have them built again.
+
 **One pace.** On a crowded machine every slice of scrubbing, plain filing or filling gaps earns a rest: 1 s for 16 MiB, where a row counts 256 bytes and a file that is read whole an eighth of its length, or nine times as long as the slice took. All of a node's work shares the rests.
 A slice waits only for those that were earned before it asked, so none starves. Owed pieces, lost disks and damaged files do not use the pace. Packing keeps its own, which must finish a volume before the next.
+
+**The scrubber skims.** `Disk.skim` has RocksDB test rows against their checksums without copying them or filling the cache. These are the medians of three passes, in ms of one thread's CPU time, against scans of 16 rows:
+
+| Rows | Scan | Skim |
+|---|--:|--:|
+| A million of 60 bytes | 589 | 217 |
+| 100,000 of 1.3 kB | 219 | 144 |
+| 4,000 of 64 kB | 242 | 225 |
 
 ## Repair after a short outage
 

@@ -339,6 +339,11 @@ class NodeHostTest {
             }
 
             @Override
+            public Disk.Skimmed skim(byte[] from, byte[] until, int limit, long mostBytes) {
+                return real.skim(from, until, limit, mostBytes);
+            }
+
+            @Override
             public List<Disk.Entry> scan(byte[] from, byte[] until, int limit) {
                 return real.scan(from, until, limit);
             }

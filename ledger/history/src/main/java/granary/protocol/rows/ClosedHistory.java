@@ -2,6 +2,7 @@ package granary.protocol.rows;
 
 import granary.protocol.crypto.Hash;
 import granary.protocol.port.Host;
+import granary.protocol.port.ImmutableFiles.Name;
 import granary.protocol.port.Writes;
 import granary.protocol.volume.BackgroundPace;
 import granary.protocol.volume.DatabaseScrubber;
@@ -54,7 +55,6 @@ public final class ClosedHistory {
         this.disk = disk;
         this.kinds = kinds;
         pace = new BackgroundPace(host);
-        damaged = new DamagedFiles(disk, host.monitor());
         Map<String, Hash> labels =
                 kinds.stream().map(ClosedRows::layout).collect(Collectors.toMap(RowLayout::kind, RowLayout::label));
         fileScrubber = new FileScrubber(
@@ -62,7 +62,8 @@ public final class ClosedHistory {
                 pace,
                 disk.database(),
                 new FileInventory(disk.database(), labels),
-                (name, _) -> damaged.add(List.of(name)));
+                (name, _) -> damaged().add(List.of(name)));
+        damaged = new DamagedFiles(disk, host.monitor(), fileScrubber.floors());
         databaseScrubber = new DatabaseScrubber(host, pace, disk.database(), disk);
         queues = kinds.stream()
                 .map(kind -> new FilingQueue(host, disk, kind, damaged))
@@ -92,6 +93,11 @@ public final class ClosedHistory {
 
     public DamagedFiles damaged() {
         return damaged;
+    }
+
+    /** Deletes the files of this name's kind that have lower numbers, in one step. Their rows then read as lost, and are not repaired. */
+    public void deleteBelow(Name lowestKept) {
+        fileScrubber.floors().raiseTo(host, lowestKept, damaged.forgetBelow(lowestKept));
     }
 
     public DatabaseScrubber databaseScrubber() {

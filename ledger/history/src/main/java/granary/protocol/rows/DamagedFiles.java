@@ -6,6 +6,7 @@ import granary.protocol.port.Disk;
 import granary.protocol.port.ImmutableFiles.Name;
 import granary.protocol.port.Monitor;
 import granary.protocol.port.Writes;
+import granary.protocol.volume.FileFloors;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -18,11 +19,13 @@ import java.util.TreeSet;
 public final class DamagedFiles {
     private final Disk disk;
     private final Monitor monitor;
+    private final FileFloors floors;
     private final Map<String, NavigableSet<Long>> byKind = new TreeMap<>();
     private final NavigableSet<Name> beyondRepair = new TreeSet<>();
     private boolean hasHadAny;
 
-    DamagedFiles(Disk disk, Monitor monitor) {
+    DamagedFiles(Disk disk, Monitor monitor, FileFloors floors) {
+        this.floors = floors;
         this.disk = disk;
         this.monitor = monitor;
     }
@@ -76,7 +79,7 @@ public final class DamagedFiles {
         var writes = new Writes();
         for (Name name : names) {
             Set<Long> numbers = byKind.get(name.kind());
-            if (numbers != null && numbers.add(name.number())) {
+            if (numbers != null && !floors.isDeleted(name) && numbers.add(name.number())) {
                 FileCatalogue.DAMAGED.add(writes, name);
             }
         }
@@ -87,6 +90,16 @@ public final class DamagedFiles {
                     "A part of closed history is damaged or missing. The node repairs it from its peers; check the disk");
             disk.write(writes, () -> {});
         }
+    }
+
+    /** Returns the writes by which the lower files of this kind need no repair. */
+    Writes forgetBelow(Name lowestKept) {
+        var writes = new Writes();
+        Set<Long> lower = requireNonNull(byKind.get(lowestKept.kind())).headSet(lowestKept.number());
+        lower.forEach(number -> FileCatalogue.DAMAGED.remove(writes, new Name(lowestKept.kind(), number)));
+        lower.clear();
+        beyondRepair.subSet(new Name(lowestKept.kind(), 0), lowestKept).clear();
+        return writes;
     }
 
     /** Adds to the writes that the file is there, and sound. */

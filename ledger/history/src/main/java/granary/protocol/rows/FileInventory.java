@@ -13,7 +13,9 @@ import org.jspecify.annotations.Nullable;
 public record FileInventory(Disk disk, Map<String, Hash> labels) implements ClosedFiles {
     /** Reads every file of a stopped node, and describes those that are flawed. */
     public static List<String> flawedFiles(Disk disk, Map<String, Hash> labels) {
-        return new FileInventory(disk, labels).describeFlaws(disk.files()).toList();
+        return new FileInventory(disk, labels)
+                .describeFlaws(disk, Name::toString)
+                .toList();
     }
 
     @Override

@@ -1,10 +1,12 @@
 package granary.protocol.volume;
 
+import granary.protocol.port.Disk;
 import granary.protocol.port.ImmutableFiles;
 import granary.protocol.port.ImmutableFiles.Name;
 import granary.protocol.volume.BackgroundPace.Tally;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -16,7 +18,7 @@ public interface ClosedFiles {
     /** The bytes of a file that are read at a time. */
     int READ_BYTES = 1 << 18;
 
-    /** Returns the first names after that one, or the very first. The numbers of each kind rise. */
+    /** Returns the first names after that one, or the very first. They come in their natural order. */
     List<Name> after(@Nullable Name last, int limit);
 
     /** Returns false only for a file that does not belong here although its checksums hold, such as another node's. */
@@ -49,15 +51,13 @@ public interface ClosedFiles {
         }
     }
 
-    /** Reads every file of a stopped node, and describes those that are flawed. */
-    default Stream<String> describeFlaws(ImmutableFiles files) {
-        return all().flatMap(
-                        name -> flawOf(files, name, Long.MAX_VALUE, new Tally())
-                                .map(flaw -> describe(name) + " is " + flaw.inWords())
-                                .stream());
-    }
-
-    default String describe(Name name) {
-        return name.toString();
+    /** Reads every file that a stopped node has not deleted, and describes those that are flawed. */
+    default Stream<String> describeFlaws(Disk disk, Function<Name, String> naming) {
+        return new FileFloors(disk)
+                .keptOf(this)
+                .all()
+                .flatMap(name -> flawOf(disk.files(), name, Long.MAX_VALUE, new Tally())
+                        .map(flaw -> naming.apply(name) + " is " + flaw.inWords())
+                        .stream());
     }
 }

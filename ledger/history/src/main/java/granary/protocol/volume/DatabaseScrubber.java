@@ -7,7 +7,6 @@ import granary.protocol.port.Host;
 import granary.protocol.port.Writes;
 import granary.protocol.volume.BackgroundPace.Tally;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 
@@ -21,8 +20,11 @@ public final class DatabaseScrubber {
     /** What one task reads after a start. */
     private static final long START_SLICE_BYTES = 4 << 20;
 
-    /** The rows that are read at a time. Some have a megabyte. */
-    private static final int ROWS_PER_SCAN = 16;
+    /** The rows that are read at a time, until damage has been met. Only a few rows say where that lies. */
+    private static final int ROWS_PER_READ = 2048;
+
+    /** The bytes that are read at a time. */
+    private static final int BYTES_PER_READ = 512 << 10;
 
     /** How soon damaged rows are read again, since filing may have replaced them. */
     private static final long RETRY_MILLIS = 1000;
@@ -127,13 +129,15 @@ public final class DatabaseScrubber {
         return new byte[] {(byte) (key[0] + 1)};
     }
 
-    /** Reads the next few rows against the store's checksums, and returns the key from which to go on. */
+    /** Reads some more rows against the store's checksums, and returns the key from which to go on. */
     public static byte[] readRows(Disk database, byte[] from, byte[] until, Tally tally) {
-        List<Disk.Entry> rows = database.scan(from, until, ROWS_PER_SCAN);
-        tally.addRows(
-                rows.size(),
-                rows.stream().mapToLong(row -> row.value().length()).sum());
-        return rows.size() < ROWS_PER_SCAN ? until : rows.getLast().nextKey();
+        return readRows(database, from, until, ROWS_PER_READ, tally);
+    }
+
+    private static byte[] readRows(Disk database, byte[] from, byte[] until, int limit, Tally tally) {
+        Disk.Skimmed read = database.skim(from, until, limit, BYTES_PER_READ);
+        tally.addRows(read.rows(), read.bytes());
+        return read.next().array();
     }
 
     private void checkFrom(Host scope, Check check, byte[] place, long pauseMillis) {
@@ -175,13 +179,18 @@ public final class DatabaseScrubber {
     /** Runs as a task. */
     private Slice readSlice(byte[] from, boolean isLastTry, Tally tally) {
         byte[] key = from;
+        int limit = ROWS_PER_READ;
         while (tally.bytes() < START_SLICE_BYTES && !isEnd(key)) {
             byte[] open = repairs.firstOpenKeyFrom(key);
             boolean isClosed = Arrays.compareUnsigned(key, open) < 0;
             try {
-                key = readRows(database, key, isClosed ? open : endOfTable(key), tally);
+                key = readRows(database, key, isClosed ? open : endOfTable(key), limit, tally);
             } catch (DiskDamagedException e) {
-                boolean isRepairable = isClosed && repairs.replacesDamageFrom(key, ROWS_PER_SCAN);
+                if (limit > Disk.Skimmed.FEW_ROWS) {
+                    limit = Disk.Skimmed.FEW_ROWS;
+                    continue;
+                }
+                boolean isRepairable = isClosed && repairs.replacesDamageFrom(key, limit);
                 if (isLastTry && !isRepairable) {
                     throw e;
                 }

@@ -95,11 +95,11 @@ public final class FileScrubber {
     private final Host host;
     private final BackgroundPace pace;
     private final Disk disk;
+    private final FileFloors floors;
     private final ClosedFiles listed;
     private final BiConsumer<Name, FileFlaw> flawed;
-    private final boolean hadNoFiles;
     private final Set<Name> replacedDuringSlice = new TreeSet<>();
-    private Stage stage = Stage.ENDS;
+    private Stage stage;
 
     // A slice's task has these fields to itself.
     private Place place = Place.START;
@@ -113,30 +113,46 @@ public final class FileScrubber {
         this.host = host;
         this.pace = pace;
         this.disk = disk;
-        this.listed = listed;
+        floors = new FileFloors(disk);
+        this.listed = floors.keptOf(listed);
         this.flawed = flawed;
-        hadNoFiles = listed.after(null, 1).isEmpty();
+        // Files that are listed later have just been read back.
+        stage = listed.after(null, 1).isEmpty() ? Stage.SLOW : Stage.ENDS;
     }
 
     public void start() {
         byte[] stored = disk.get(PLACE_KEY.array());
         place = stored == null ? Place.START : UnreadableDataException.decodeStored(stored, Place::read);
-        checkAfterStart();
+        floors.start(host);
+        goOn();
+    }
+
+    /** The scrubber passes over the files below these. */
+    public FileFloors floors() {
+        return floors;
     }
 
     /** Whether every file that was missing at the start, or whose end is flawed, has been reported. */
     public boolean hasListedAll() {
-        return hadNoFiles || stage != Stage.ENDS;
+        return stage != Stage.ENDS;
     }
 
     /** Whether every byte has been read since the start, and every flaw reported. */
     public boolean hasReadAll() {
-        return hadNoFiles || stage == Stage.SLOW;
+        return stage == Stage.SLOW;
     }
 
     /** Says that the file has just been published, so that what was found of its predecessor is not reported. */
     public void onReplaced(Name name) {
         replacedDuringSlice.add(name);
+    }
+
+    private void goOn() {
+        if (stage == Stage.SLOW) {
+            scrubSlowly();
+        } else {
+            checkAfterStart();
+        }
     }
 
     private void checkAfterStart() {
@@ -147,11 +163,7 @@ public final class FileScrubber {
             if (slice.endsPass) {
                 stage = stage == Stage.ENDS ? Stage.WHOLE_FILES : Stage.SLOW;
             }
-            if (stage == Stage.SLOW) {
-                scrubSlowly();
-            } else {
-                checkAfterStart();
-            }
+            goOn();
         });
     }
 
@@ -170,7 +182,7 @@ public final class FileScrubber {
     }
 
     private void report(Slice slice) {
-        slice.flaws.keySet().removeAll(replacedDuringSlice);
+        slice.flaws.keySet().removeIf(name -> replacedDuringSlice.contains(name) || floors.isDeleted(name));
         replacedDuringSlice.clear();
         slice.flaws.forEach(flawed);
     }

@@ -44,6 +44,11 @@ public final class WriteCoalescingDisk implements Disk {
     }
 
     @Override
+    public Skimmed skim(byte[] from, byte[] until, int limit, long mostBytes) {
+        return disk.skim(from, until, limit, mostBytes);
+    }
+
+    @Override
     public @Nullable Entry last(byte[] from, byte[] until) {
         return disk.last(from, until);
     }

@@ -31,6 +31,12 @@ public interface Disk {
         }
     }
 
+    /** What {@link #skim} has read, and the key from which to go on, which is the range's end if nothing is left. */
+    record Skimmed(Bytes next, int rows, long bytes) {
+        /** So many rows fit in memory, although some have a megabyte. */
+        public static final int FEW_ROWS = 16;
+    }
+
     byte @Nullable [] get(byte[] key);
 
     /**
@@ -47,6 +53,21 @@ public interface Disk {
 
     /** The first entries with {@code from <= key < until}, comparing bytes as unsigned. */
     List<Entry> scan(byte[] from, byte[] until, int limit);
+
+    /**
+     * Reads such entries only to test them against the store's checksums, which costs far less than a scan. It reads at most that
+     * many, stops at about that many bytes, and may stop sooner.
+     */
+    default Skimmed skim(byte[] from, byte[] until, int limit, long mostBytes) {
+        List<Entry> rows = scan(from, until, Math.min(limit, Skimmed.FEW_ROWS));
+        return new Skimmed(
+                Bytes.wrap(
+                        rows.size() < Math.min(limit, Skimmed.FEW_ROWS)
+                                ? until
+                                : rows.getLast().nextKey()),
+                rows.size(),
+                rows.stream().mapToLong(row -> row.value().length()).sum());
+    }
 
     /** The last entry with {@code from <= key < until}. */
     @Nullable

@@ -16,6 +16,8 @@ public interface BlockingStore extends AutoCloseable {
 
     List<Disk.Entry> scan(byte[] from, byte[] until, int limit);
 
+    Disk.Skimmed skim(byte[] from, byte[] until, int limit, long mostBytes);
+
     Disk.@Nullable Entry last(byte[] from, byte[] until);
 
     /** Applies the whole group or none of it. Only one thread may call this method. */

@@ -4,7 +4,6 @@ import granary.protocol.port.Disk;
 import granary.protocol.port.ImmutableFiles;
 import granary.protocol.port.Monitor;
 import granary.protocol.port.Writes;
-import granary.protocol.state.Entry;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
@@ -56,6 +55,11 @@ public final class GroupCommitDisk implements Disk, AutoCloseable {
     @Override
     public List<Entry> scan(byte[] from, byte[] until, int limit) {
         return store.scan(from, until, limit);
+    }
+
+    @Override
+    public Skimmed skim(byte[] from, byte[] until, int limit, long mostBytes) {
+        return store.skim(from, until, limit, mostBytes);
     }
 
     @Override

@@ -4,7 +4,6 @@ import granary.protocol.port.Disk;
 import granary.protocol.port.ImmutableFiles;
 import granary.protocol.port.VoteMark;
 import granary.protocol.port.Writes;
-import granary.protocol.state.Entry;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +17,11 @@ record MarkedDisk(Disk data, VoteMark voteMark) implements Disk {
     @Override
     public List<Entry> scan(byte[] from, byte[] until, int limit) {
         return data.scan(from, until, limit);
+    }
+
+    @Override
+    public Skimmed skim(byte[] from, byte[] until, int limit, long mostBytes) {
+        return data.skim(from, until, limit, mostBytes);
     }
 
     @Override

@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.DBOptions;
@@ -155,6 +156,29 @@ final class RocksStore implements BlockingStore {
         return range(familiesOf(from, until), from, until, limit, RocksIterator::seekToFirst);
     }
 
+    /** It stays within one column family, copies nothing, and leaves the cache to the rows that transfers need. */
+    @Override
+    public Disk.Skimmed skim(byte[] from, byte[] until, int limit, long mostBytes) {
+        ColumnFamilyHandle family = familyOf(from);
+        byte[] end = endIn(family, until);
+        if (isEmpty(from, end)) {
+            return new Disk.Skimmed(Bytes.wrap(until), 0, 0);
+        }
+        return iterating(family, from, end, false, cursor -> {
+            var nothing = new byte[0];
+            int rows = 0;
+            long bytes = 0;
+            for (cursor.seekToFirst(); cursor.isValid(); cursor.next()) {
+                bytes += cursor.value(nothing);
+                if (++rows >= limit || bytes >= mostBytes) {
+                    byte[] key = cursor.key();
+                    return new Disk.Skimmed(Bytes.wrap(Arrays.copyOf(key, key.length + 1)), rows, bytes);
+                }
+            }
+            return new Disk.Skimmed(Bytes.wrap(end), rows, bytes);
+        });
+    }
+
     @Override
     public Disk.@Nullable Entry last(byte[] from, byte[] until) {
         List<Disk.Entry> found = range(familiesOf(from, until).reversed(), from, until, 1, RocksIterator::seekToLast);
@@ -261,22 +285,33 @@ final class RocksStore implements BlockingStore {
         if (limit <= 0 || isEmpty(startIn(family, from), endIn(family, until))) {
             return List.of();
         }
+        return iterating(family, startIn(family, from), endIn(family, until), true, cursor -> {
+            var entries = new ArrayList<Disk.Entry>();
+            for (seek.accept(cursor); cursor.isValid(); cursor.next()) {
+                entries.add(new Disk.Entry(Bytes.wrap(cursor.key()), Bytes.wrap(cursor.value())));
+                if (entries.size() == limit) {
+                    break;
+                }
+            }
+            return entries;
+        });
+    }
+
+    private <T> T iterating(
+            ColumnFamilyHandle family, byte[] from, byte[] until, boolean fillsCache, Function<RocksIterator, T> read) {
         return whileOpen(() -> {
-            try (var lower = new Slice(startIn(family, from));
-                    var upper = new Slice(endIn(family, until));
+            try (var lower = new Slice(from);
+                    var upper = new Slice(until);
                     var options = new ReadOptions();
                     var cursor = db.newIterator(
-                            family, options.setIterateLowerBound(lower).setIterateUpperBound(upper))) {
-                var entries = new ArrayList<Disk.Entry>();
-                for (seek.accept(cursor); cursor.isValid(); cursor.next()) {
-                    entries.add(new Disk.Entry(Bytes.wrap(cursor.key()), Bytes.wrap(cursor.value())));
-                    if (entries.size() == limit) {
-                        break;
-                    }
-                }
+                            family,
+                            options.setIterateLowerBound(lower)
+                                    .setIterateUpperBound(upper)
+                                    .setFillCache(fillsCache))) {
+                T result = read.apply(cursor);
                 // An iterator that meets damage merely stops, as it does at the end.
                 cursor.status();
-                return entries;
+                return result;
             }
         });
     }

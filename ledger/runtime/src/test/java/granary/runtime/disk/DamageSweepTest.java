@@ -154,13 +154,19 @@ class DamageSweepTest {
     private void judge(String harm, String name, byte[] content) throws IOException {
         Map<String, byte[]> before = files();
         boolean opened = false;
+        boolean skimmed = false;
         try (BlockingStore store = open()) {
             opened = true;
+            assertThat(rowsSkimmedIn(store)).as(harm).isEqualTo(confirmed.size());
+            skimmed = true;
             if (!everythingIn(store).equals(confirmed)) {
                 wrong.add(harm + " opens with other data");
             }
         } catch (DiskDamagedException _) {
             damaged++;
+            if (skimmed) {
+                wrong.add(harm + " is missed by the scrubber");
+            }
         } catch (UnreadableDataException | DiskFailedException e) {
             if (!(e instanceof UnreadableDataException && declaresAnotherFormat(name, content))) {
                 wrong.add(harm + " is not taken for damage: " + e);
@@ -169,6 +175,17 @@ class DamageSweepTest {
         if (!opened) {
             assertThat(files()).as(harm + " changed nothing").containsExactlyEntriesOf(before);
         }
+    }
+
+    private static int rowsSkimmedIn(BlockingStore store) {
+        byte[] end = {-1, -1};
+        int rows = 0;
+        for (byte[] key = {0}; !Arrays.equals(key, end); ) {
+            Disk.Skimmed read = store.skim(key, end, 7, 10_000);
+            rows += read.rows();
+            key = read.next().array();
+        }
+        return rows;
     }
 
     /** A table ends with four bytes of format version and a magic number of eight. A newer release changes just those four. */

@@ -11,10 +11,11 @@ import java.util.List;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lists a seat's packs and proof files, volume by volume. They follow from the {@link VolumeCatalogue}, and need no row each.
+ * Lists a seat's packs and proof files. They follow from the {@link VolumeCatalogue}, and need no row each.
  *
  * @param included leaves out closed volumes that need have no files
  */
@@ -42,7 +43,7 @@ public record PackInventory(Hash network, int seat, LongSupplier closed, LongPre
                         owner.node().index(),
                         volumes::closed,
                         volume -> !volumes.unpacked().contains(volume))
-                .describeFlaws(disk.files())
+                .describeFlaws(disk, name -> "file " + name.number() + " of the " + name.kind())
                 .limit(MAX_NAMED)
                 .toList();
     }
@@ -53,11 +54,13 @@ public record PackInventory(Hash network, int seat, LongSupplier closed, LongPre
 
     @Override
     public List<Name> after(@Nullable Name last, int limit) {
-        return LongStream.range(last == null ? 0 : last.number(), closed.getAsLong())
-                .filter(included)
-                .boxed()
-                .flatMap(volume -> namesOf(volume).stream())
-                .filter(name -> last == null || name.number() > last.number() || name.compareTo(last) > 0)
+        return Stream.of(Packs.PACK, Packs.PROOFS)
+                .filter(kind -> last == null || kind.compareTo(last.kind()) >= 0)
+                .flatMap(kind -> LongStream.range(
+                                last != null && kind.equals(last.kind()) ? last.number() + 1 : 0, closed.getAsLong())
+                        .filter(included)
+                        .limit(limit)
+                        .mapToObj(volume -> new Name(kind, volume)))
                 .limit(limit)
                 .toList();
     }
@@ -65,10 +68,5 @@ public record PackInventory(Hash network, int seat, LongSupplier closed, LongPre
     @Override
     public boolean isOwn(Name name, ImmutableFiles.Reader file) {
         return Packs.isOf(file, network, seat, name.number());
-    }
-
-    @Override
-    public String describe(Name name) {
-        return "file " + name.number() + " of the " + name.kind();
     }
 }
