@@ -10,6 +10,7 @@ import granary.protocol.codec.MalformedException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
@@ -32,7 +33,11 @@ final class ProtobufFields {
     }
 
     static List<ByteString> packAll(List<? extends Encodable> values) {
-        return values.stream().map(ProtobufFields::pack).toList();
+        var fields = new ArrayList<ByteString>(values.size());
+        for (Encodable value : values) {
+            fields.add(pack(value));
+        }
+        return fields;
     }
 
     static <T> T unpack(ByteString field, Function<LayoutReader, T> read) {
@@ -57,7 +62,11 @@ final class ProtobufFields {
     }
 
     static <T> List<T> unpackAll(List<ByteString> fields, Function<LayoutReader, T> read) {
-        return fields.stream().map(field -> unpack(field, read)).toList();
+        var values = new ArrayList<T>(fields.size());
+        for (ByteString field : fields) {
+            values.add(unpack(field, read));
+        }
+        return List.copyOf(values);
     }
 
     static <E extends Enum<E>> E named(Class<E> type, String name) {

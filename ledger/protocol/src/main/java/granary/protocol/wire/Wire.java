@@ -18,6 +18,9 @@ import java.util.Optional;
 
 /** Encodes a message as the bytes of one frame, and decodes it again. */
 public final class Wire {
+    /** A frame of this size has too few fields to need counting, and is cheaper to copy than to share. */
+    private static final int SMALL_FRAME_BYTES = 2048;
+
     private Wire() {}
 
     /** A message, and the epoch in which it was sent. */
@@ -58,13 +61,17 @@ public final class Wire {
 
     /** Decodes a peer's frame. If it is of a kind that does not travel that way, its layouts are never looked at. */
     public static Optional<Tagged> decode(byte[] frame, Direction direction) {
-        return Optional.of(parse(frame))
-                .filter(direction::carries)
-                .map(envelope -> new Tagged(envelope.getEpoch(), unpack(envelope)));
+        Envelope envelope = parse(frame);
+        return direction.carries(envelope)
+                ? Optional.of(new Tagged(envelope.getEpoch(), unpack(envelope)))
+                : Optional.empty();
     }
 
     private static Envelope parse(byte[] frame) {
         try {
+            if (frame.length <= SMALL_FRAME_BYTES) {
+                return Envelope.parseFrom(frame);
+            }
             FieldLimit.check(frame, Envelope.getDescriptor());
             CodedInputStream in = UnsafeByteOperations.unsafeWrap(frame).newCodedInput();
             // Every field is copied as it is unpacked, so Protobuf need not copy it first.

@@ -36,7 +36,13 @@ final class DialPlan {
     private final Map<DialTarget, Dialer> kept = new HashMap<>();
     private final Map<DialTarget, Dialer> tried = new HashMap<>();
 
-    /** @param contacts addresses at which some node of the network is said to listen */
+    /** Whether every wanted link is up and no amendment is pending, so that a round need not go through the directory. */
+    private boolean isComplete;
+
+    /**
+     * @param wanted must always say the same of a seat
+     * @param contacts addresses at which some node of the network is said to listen
+     */
     DialPlan(Links links, Predicate<NodeId> wanted, List<Address> contacts) {
         this.links = links;
         this.wanted = wanted;
@@ -49,7 +55,12 @@ final class DialPlan {
         nextRound();
     }
 
+    void onNodeLost() {
+        isComplete = false;
+    }
+
     void follow() {
+        isComplete = false;
         Set<DialTarget> due = new LinkedHashSet<>();
         for (PublicKey key : wantedKeys()) {
             if (links.roster().dials(key)) {
@@ -81,9 +92,12 @@ final class DialPlan {
             return;
         }
         nextRound();
-        follow();
         tried.values().removeIf(Dialer::hasStopped);
         links.reachability().onRound();
+        if (isComplete) {
+            return;
+        }
+        follow();
         if (links.roster().self() instanceof Outsider) {
             return;
         }
@@ -92,6 +106,7 @@ final class DialPlan {
                 .toList();
         List<PublicKey> missing =
                 seated.stream().filter(key -> !links.hasLastingLinkTo(key)).toList();
+        isComplete = missing.isEmpty() && directory().amendment().isEmpty();
         tryOneOf(addressesOf(missing.stream().filter(key -> !links.roster().dials(key))));
         if (3 * missing.size() > seated.size()) {
             contacts.forEach(address -> tryOnce(new DialTarget(null, address, Persistence.ONCE)));

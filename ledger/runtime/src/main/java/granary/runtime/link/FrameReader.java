@@ -33,6 +33,10 @@ final class FrameReader {
      * large.
      */
     byte @Nullable [] next(ByteBuf in) {
+        if (lengthBytesRead == 0 && in.readableBytes() >= Integer.BYTES) {
+            length = in.readInt();
+            lengthBytesRead = Integer.BYTES;
+        }
         for (; lengthBytesRead < Integer.BYTES; lengthBytesRead++) {
             if (!in.isReadable()) {
                 return null;

@@ -16,10 +16,12 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One connection to an authenticated peer. Once the peer has used its time slice on the event loop, its remaining input
- * waits and its socket is not read. That backpressure keeps a flood in the sender's own queue.
+ * waits, and its socket is soon no longer read. That backpressure keeps a flood in the sender's own queue.
  */
 final class Link extends ChannelInboundHandlerAdapter {
     /** How a connection came about. */
@@ -32,6 +34,12 @@ final class Link extends ChannelInboundHandlerAdapter {
         /** This end dialed an address without knowing who would answer. Anybody there could be relaying it, so it is kept only briefly. */
         CHANCE
     }
+
+    /** Pausing a socket and resuming it take two system calls, so a few small messages may wait without that. */
+    private static final int PAUSE_BYTES = 8 << 10;
+
+    /** Roughly what the smallest buffer of waiting input takes. */
+    private static final int LEAST_UNREAD_BYTES = 256;
 
     private final Links links;
     private final PublicKey key;
@@ -46,6 +54,8 @@ final class Link extends ChannelInboundHandlerAdapter {
     private final LinkLiveness liveness = new LinkLiveness();
     private final boolean hasSignals;
     private final Certificate certificate;
+    private @Nullable ByteBuf justRead;
+    private int unreadBytes;
     private long heardNanos = openedNanos;
     private Peer peer;
     private boolean hasHeard;
@@ -122,19 +132,14 @@ final class Link extends ChannelInboundHandlerAdapter {
         return liveness.unansweredMillis();
     }
 
-    /** Queues a message's frame, which the caller flushes. Returns false if it was dropped. */
+    /** Queues a message's frame. Returns false if it was dropped. */
     boolean offer(byte[] frame) {
-        boolean queued = sendQueue.offer(frame);
-        if (queued) {
-            liveness.sent(true);
-        }
-        return queued;
+        return offer(frame, true);
     }
 
     void signal(LinkSignal signal) {
-        if (hasSignals && sendQueue.offer(signal.frame())) {
-            liveness.sent(signal != LinkSignal.ALIVE);
-            sendQueue.flush();
+        if (hasSignals) {
+            var _ = offer(signal.frame(), signal != LinkSignal.ALIVE);
         }
     }
 
@@ -195,6 +200,7 @@ final class Link extends ChannelInboundHandlerAdapter {
             return;
         }
         closed = true;
+        justRead = null;
         unread.forEach(this::release);
         unread.clear();
         reader.clear();
@@ -204,10 +210,18 @@ final class Link extends ChannelInboundHandlerAdapter {
         links.closed(this);
     }
 
-    /**
-     * Once the peer has hung up, Netty reads its socket to the end even while the link waits for its turn. So what waits
-     * here is charged to the peer, and the limit on all peers together is applied before the next socket is read.
-     */
+    /** Netty's handler is still at work when a connection becomes a link, so it is replaced only in the loop's next round. */
+    @Override
+    public void handlerAdded(ChannelHandlerContext context) {
+        Runnable takeOver = () -> {
+            if (!closed && channel.isActive()) {
+                sendQueue.open(TlsRecords.takeOver(context.pipeline()));
+            }
+        };
+        var _ = channel.eventLoop().schedule(takeOver, 0, TimeUnit.NANOSECONDS);
+    }
+
+    /** The buffer is the loop's, so whatever is not delivered at once is copied. */
     @Override
     public void channelRead(ChannelHandlerContext context, Object decrypted) {
         var bytes = (ByteBuf) decrypted;
@@ -216,21 +230,18 @@ final class Link extends ChannelInboundHandlerAdapter {
             hasHeard = true;
             links.refusals().remove(key);
         }
-        if (closed) {
-            bytes.release();
-        } else if (quota.tryHold(bytes.capacity())) {
-            unread.add(bytes);
+        try {
+            if (!closed && !resting && unread.isEmpty() && bytes.isReadable()) {
+                justRead = bytes;
+                turns.offer(this);
+            }
+            if (!closed && bytes.isReadable()) {
+                keep(bytes);
+            }
             links.makeRoomIfDue();
-        } else {
+        } finally {
+            justRead = null;
             bytes.release();
-            drop("it has too much in transit");
-        }
-    }
-
-    @Override
-    public void channelReadComplete(ChannelHandlerContext context) {
-        if (hasUnread()) {
-            turns.offer(this);
         }
     }
 
@@ -249,7 +260,7 @@ final class Link extends ChannelInboundHandlerAdapter {
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
         // A plain I/O error is normal when a peer is killed, so it is not logged.
-        if (!(cause instanceof IOException)) {
+        if (!(cause instanceof IOException) || cause instanceof SSLException) {
             links.warn(
                     LinkFailure.DROPPED_LINKS,
                     () -> "dropped the link to " + peer + ": "
@@ -262,18 +273,18 @@ final class Link extends ChannelInboundHandlerAdapter {
     void rest(long millis) {
         if (millis > 0 && !resting) {
             resting = true;
-            setReading(false);
+            channel.config().setAutoRead(false);
             var _ = channel.eventLoop().schedule(this::endRest, millis, TimeUnit.MILLISECONDS);
         }
     }
 
     /** Whether input is waiting for a turn. */
     boolean hasUnread() {
-        return !resting && !unread.isEmpty();
+        return !resting && (justRead != null || !unread.isEmpty());
     }
 
-    void setReading(boolean reading) {
-        channel.config().setAutoRead(reading && !resting);
+    void resumeReading() {
+        channel.config().setAutoRead(!resting);
     }
 
     /** Delivers messages until none is unread or the deadline has passed. The last message may overrun the deadline. */
@@ -291,6 +302,35 @@ final class Link extends ChannelInboundHandlerAdapter {
         }
     }
 
+    private boolean offer(byte[] frame, boolean needsAnswer) {
+        boolean isFirst = sendQueue.isEmpty();
+        if (!sendQueue.offer(frame)) {
+            return false;
+        }
+        liveness.sent(needsAnswer);
+        if (isFirst) {
+            links.flushSoon(sendQueue);
+        }
+        return true;
+    }
+
+    /**
+     * Once the peer has hung up, Netty reads its socket to the end even while the link waits for its turn. So what waits
+     * here is charged to the peer, and the limit on all peers together is applied before the next socket is read.
+     */
+    private void keep(ByteBuf bytes) {
+        int capacity = Math.max(bytes.readableBytes(), LEAST_UNREAD_BYTES);
+        if (!quota.tryHold(capacity)) {
+            drop("it has too much in transit");
+            return;
+        }
+        unread.add(channel.alloc().directBuffer(capacity, capacity).writeBytes(bytes));
+        unreadBytes += capacity;
+        if (unreadBytes >= PAUSE_BYTES) {
+            channel.config().setAutoRead(false);
+        }
+    }
+
     private void endRest() {
         resting = false;
         if (!closed) {
@@ -299,15 +339,20 @@ final class Link extends ChannelInboundHandlerAdapter {
     }
 
     private void deliverNext() {
+        ByteBuf bytes = justRead != null ? justRead : unread.element();
         byte[] frame;
         try {
-            frame = reader.next(unread.element());
+            frame = reader.next(bytes);
         } catch (MalformedException e) {
             drop(String.valueOf(e.getMessage()));
             return;
         }
-        if (!unread.element().isReadable()) {
-            release(unread.remove());
+        if (!bytes.isReadable()) {
+            if (justRead != null) {
+                justRead = null;
+            } else {
+                release(unread.remove());
+            }
         }
         LinkSignal signal = frame != null && hasSignals ? LinkSignal.in(frame) : null;
         if (signal != LinkSignal.ALIVE) {
@@ -318,7 +363,7 @@ final class Link extends ChannelInboundHandlerAdapter {
         }
         heardNanos = System.nanoTime();
         if (signal == null) {
-            links.received(peer, frame);
+            links.received(this, frame);
         } else {
             links.signalled(this, signal);
         }
@@ -330,6 +375,7 @@ final class Link extends ChannelInboundHandlerAdapter {
     }
 
     private void release(ByteBuf bytes) {
+        unreadBytes -= bytes.capacity();
         quota.release(bytes.capacity());
         bytes.release();
     }

@@ -56,13 +56,13 @@ final class LinkScheduler {
         return new LinkScheduler(loop, nodes * TURN_NANOS, TURN_NANOS);
     }
 
-    /** Delivers what the link has read, now if the turn has time left. Until then its socket is not read. */
+    /** Delivers what the link has read, now if the turn has time left. */
     void offer(Link link) {
         link.quota().raiseUsedTo(floorNanos);
         if (leftNanos > 0) {
             serve(link);
         } else {
-            hold(link);
+            waiting.add(link);
         }
     }
 
@@ -74,20 +74,15 @@ final class LinkScheduler {
         link.quota().used(Math.min(tookNanos, mostChargedNanos));
         leftNanos -= tookNanos;
         if (link.hasUnread()) {
-            hold(link);
+            waiting.add(link);
         } else {
-            link.setReading(true);
+            link.resumeReading();
         }
         if (leftNanos <= 0) {
             endedNanos = System.nanoTime();
             // Unlike a plain task, a scheduled one waits until the loop has looked at the other sockets.
             var _ = loop.schedule(this::beginTurn, 0, TimeUnit.NANOSECONDS);
         }
-    }
-
-    private void hold(Link link) {
-        link.setReading(false);
-        waiting.add(link);
     }
 
     private void beginTurn() {

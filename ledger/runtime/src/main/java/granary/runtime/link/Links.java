@@ -24,12 +24,13 @@ import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -61,7 +62,8 @@ public final class Links implements Network {
     private final LinkListener listener;
     private final ThrottledLog log = new ThrottledLog(LOG);
     private final Map<Peer, Link> links = new HashMap<>();
-    private final Set<SendQueue> unflushed = new LinkedHashSet<>();
+    private final Queue<SendQueue> unflushed = new ArrayDeque<>();
+    private final Runnable flush = this::flush;
     private final LinkAdmission admission;
     private final UnwantedInput unwantedInput = new UnwantedInput();
     private final OtherReleases otherReleases = new OtherReleases();
@@ -72,6 +74,7 @@ public final class Links implements Network {
     private @Nullable DialPlan dialPlan;
     private @Nullable ConnectionAcceptor acceptor;
     private int receivingBytes;
+    private boolean isFlushDue;
     private boolean closed;
 
     /** The executor runs the handshakes' cryptography. */
@@ -343,11 +346,20 @@ public final class Links implements Network {
         admission.makeRoomIfDue();
     }
 
-    void received(Peer sender, byte[] frame) {
+    /** The flush runs after the events already due, so that what they send shares a write. */
+    void flushSoon(SendQueue queue) {
+        unflushed.add(queue);
+        if (!isFlushDue) {
+            isFlushDue = true;
+            loop.execute(flush);
+        }
+    }
+
+    void received(Link link, byte[] frame) {
+        Peer sender = link.peer();
         receivingBytes = frame.length;
-        Link outsider = sender instanceof Outsider ? links.get(sender) : null;
-        if (outsider != null) {
-            outsider.rest(OUTSIDER_REST_MILLIS);
+        if (sender instanceof Outsider) {
+            link.rest(OUTSIDER_REST_MILLIS);
         }
         var rule = new LinkRule(sender, roster.self());
         Wire.Tagged sent;
@@ -385,6 +397,9 @@ public final class Links implements Network {
 
     void closed(Link link) {
         links.remove(link.peer());
+        if (dialPlan != null && !(link.peer() instanceof ClientId)) {
+            dialPlan.onNodeLost();
+        }
         monitor.gauge("links", links.size());
         listener.disconnected(link.peer());
     }
@@ -414,18 +429,15 @@ public final class Links implements Network {
             monitor.count("dropped_messages", 1);
             return false;
         }
-        if (unflushed.isEmpty()) {
-            // The flush runs after the events already due, so that what they send shares a write.
-            loop.execute(this::flush);
-        }
-        unflushed.add(link.sendQueue());
         return true;
     }
 
     private void flush() {
-        List<SendQueue> due = List.copyOf(unflushed);
-        unflushed.clear();
-        due.forEach(SendQueue::flush);
+        isFlushDue = false;
+        // What is queued meanwhile has a flush of its own.
+        for (int due = unflushed.size(); due > 0; due--) {
+            unflushed.remove().flush();
+        }
     }
 
     private static ClassValue<String> namedByKind(String prefix) {

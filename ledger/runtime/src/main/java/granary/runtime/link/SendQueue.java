@@ -1,26 +1,28 @@
 package granary.runtime.link;
 
 import granary.protocol.port.Network;
-import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The bounded queue of frames that wait to be sent to one peer. Only one write is in progress on the socket at a time:
- * TLS takes a 16 KB buffer for even the smallest, so a queue of writes to a peer that does not read would be a hundred
- * times its nominal size. A large frame takes several writes, which keeps native memory small.
+ * The bounded queue of frames that wait to be sent to one peer. Only one write is in progress on the socket at a time, and
+ * a large frame takes several writes, which keeps native memory small.
  */
 final class SendQueue {
     private static final int FULL_BYTES = Network.MAX_MESSAGE_BYTES;
     private static final int ROOMY_BYTES = FULL_BYTES / 4;
-    private static final int WRITE_BYTES = 128 << 10;
     /** Roughly what the heap spends on a queued frame besides its content. */
     private static final int FRAME_OVERHEAD_BYTES = 32;
 
     private final Channel channel;
     private final PeerQuota quota;
     private final Queue<byte[]> frames = new ArrayDeque<>();
+    private @Nullable TlsRecords records;
     private long heldBytes;
     private int takenOfFirst;
     private boolean writing;
@@ -30,8 +32,18 @@ final class SendQueue {
         this.quota = quota;
     }
 
+    /** Frames wait until this is called. */
+    void open(TlsRecords out) {
+        records = out;
+        flush();
+    }
+
     long heldBytes() {
         return heldBytes;
+    }
+
+    boolean isEmpty() {
+        return frames.isEmpty();
     }
 
     boolean hasRoom() {
@@ -49,14 +61,26 @@ final class SendQueue {
         return true;
     }
 
+    /** Writes until no frame is left, or goes on by itself when the socket has room again. */
     void flush() {
-        if (writing || frames.isEmpty()) {
-            return;
+        while (records != null && !writing && !frames.isEmpty()) {
+            ByteBuffer buffer = records.emptyBuffer();
+            long held = fill(buffer);
+            writing = true;
+            try {
+                ChannelFuture rest = records.send(buffer.flip());
+                if (rest == null || rest.isSuccess()) {
+                    written(held, true);
+                } else {
+                    rest.addListener(write -> {
+                        written(held, write.isSuccess());
+                        flush();
+                    });
+                }
+            } catch (SSLException _) {
+                written(held, false);
+            }
         }
-        ByteBuf buffer = channel.alloc().ioBuffer((int) Math.min(heldBytes, WRITE_BYTES));
-        long held = fill(buffer);
-        writing = true;
-        channel.writeAndFlush(buffer).addListener(write -> written(held, write.isSuccess()));
     }
 
     void clear() {
@@ -65,15 +89,15 @@ final class SendQueue {
     }
 
     /** Fills the buffer, and returns the bytes that were reserved for the frames that are now copied in full. */
-    private long fill(ByteBuf buffer) {
+    private long fill(ByteBuffer buffer) {
         long held = 0;
-        while (!frames.isEmpty() && buffer.writableBytes() > Integer.BYTES) {
+        while (!frames.isEmpty() && buffer.remaining() > Integer.BYTES) {
             byte[] frame = frames.element();
             if (takenOfFirst == 0) {
-                buffer.writeInt(frame.length);
+                buffer.putInt(frame.length);
             }
-            int bytes = Math.min(frame.length - takenOfFirst, buffer.writableBytes());
-            buffer.writeBytes(frame, takenOfFirst, bytes);
+            int bytes = Math.min(frame.length - takenOfFirst, buffer.remaining());
+            buffer.put(frame, takenOfFirst, bytes);
             takenOfFirst += bytes;
             if (takenOfFirst == frame.length) {
                 held += frames.remove().length + FRAME_OVERHEAD_BYTES;
@@ -83,12 +107,11 @@ final class SendQueue {
         return held;
     }
 
+    /** Nothing follows a write that failed. */
     private void written(long bytes, boolean succeeded) {
-        writing = false;
+        writing = !succeeded;
         release(bytes);
-        if (succeeded) {
-            flush();
-        } else {
+        if (!succeeded) {
             Link.abort(channel);
         }
     }

@@ -3,7 +3,6 @@ package granary.runtime.link;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.PooledByteBufAllocator;
-import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelConfig;
 import io.netty.channel.ChannelHandler;
@@ -33,7 +32,6 @@ public final class Transport {
     private static final int CONNECT_MILLIS = 10_000;
 
     private static final int BACKLOG = 1024;
-    private static final int READS_PER_TURN = 4;
     private static final int PROBE_AFTER_SECONDS = 1;
     private static final int PROBE_EVERY_SECONDS = 1;
     private static final int PROBES = 9;
@@ -82,7 +80,7 @@ public final class Transport {
         ChannelConfig config = channel.config();
         // Netty's default costs a fifth more for each message, in a node that runs mostly unoptimised code.
         config.setAllocator(PooledByteBufAllocator.DEFAULT);
-        config.setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator().maxMessagesPerRead(READS_PER_TURN));
+        config.setRecvByteBufAllocator(new ReadBuffers());
         config.setOption(ChannelOption.TCP_NODELAY, true);
         config.setOption(ChannelOption.SO_KEEPALIVE, true);
         if (EPOLL) {

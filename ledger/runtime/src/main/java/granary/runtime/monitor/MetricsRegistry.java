@@ -39,12 +39,12 @@ public final class MetricsRegistry implements Monitor {
 
     @Override
     public void count(String name, long amount) {
-        counters.computeIfAbsent(name, _ -> new AtomicLong()).addAndGet(amount);
+        valueIn(counters, name).addAndGet(amount);
     }
 
     @Override
     public void gauge(String name, long value) {
-        gauges.computeIfAbsent(name, _ -> new AtomicLong()).set(value);
+        valueIn(gauges, name).set(value);
     }
 
     @Override
@@ -95,6 +95,12 @@ public final class MetricsRegistry implements Monitor {
         var times = new TreeMap<String, Times>();
         stages.forEach((name, stage) -> times.put(name, stage.within(boundsMillis)));
         return times;
+    }
+
+    /** A plain look is cheaper, and takes no lock where two names share a bucket. */
+    private static AtomicLong valueIn(Map<String, AtomicLong> values, String name) {
+        AtomicLong value = values.get(name);
+        return value != null ? value : values.computeIfAbsent(name, _ -> new AtomicLong());
     }
 
     private static <K> SortedMap<K, Long> readInto(SortedMap<K, Long> copy, Map<K, AtomicLong> values) {

@@ -1,5 +1,6 @@
 package granary.testbed.link;
 
+import granary.runtime.link.SocketWriter;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -7,6 +8,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPromise;
+import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
 import java.util.ArrayDeque;
 import java.util.Objects;
@@ -26,6 +28,7 @@ final class EmulatedConnection extends ChannelDuplexHandler {
 
     private final EmulatedLink link;
     private final Channel channel;
+    private final SocketWriter socket;
     private final LinkDirection.ConnectionQueue unsent;
     private final LinkDirection.ConnectionQueue undelivered;
     private final Queue<ChannelPromise> writes = new ArrayDeque<>();
@@ -40,6 +43,7 @@ final class EmulatedConnection extends ChannelDuplexHandler {
     EmulatedConnection(EmulatedLink link, Channel channel, LinkDirection egress, LinkDirection ingress) {
         this.link = link;
         this.channel = channel;
+        socket = new SocketWriter(channel);
         unsent = egress.new ConnectionQueue(this::send);
         undelivered = ingress.new ConnectionQueue((bytes, _) -> deliver(bytes));
     }
@@ -57,10 +61,10 @@ final class EmulatedConnection extends ChannelDuplexHandler {
             return;
         }
         if (bytes.isReadable()) {
-            // TLS takes 16 KB of native memory for even the smallest write, and a long delay holds thousands.
-            unsent.add(Unpooled.wrappedBuffer(ByteBufUtil.getBytes(bytes)));
+            unsent.add(onHeap(bytes));
+        } else {
+            bytes.release();
         }
-        bytes.release();
         writes.add(promise);
     }
 
@@ -72,7 +76,13 @@ final class EmulatedConnection extends ChannelDuplexHandler {
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
-        undelivered.add((ByteBuf) message);
+        var bytes = (ByteBuf) message;
+        if (link.receivesAtOnce(bytes.readableBytes())) {
+            context.fireChannelRead(bytes);
+            context.fireChannelReadComplete();
+            return;
+        }
+        undelivered.add(onHeap(bytes));
         if (undelivered.bytes() > QUEUE_BYTES) {
             channel.config().setAutoRead(false);
         }
@@ -80,7 +90,9 @@ final class EmulatedConnection extends ChannelDuplexHandler {
 
     @Override
     public void channelReadComplete(ChannelHandlerContext context) {
-        link.advance(channel.eventLoop());
+        if (undelivered.bytes() > 0) {
+            link.advance(channel.eventLoop());
+        }
     }
 
     /** The runtime turns reading on again whenever it has used up what was delivered, so nothing here needs to. */
@@ -104,11 +116,20 @@ final class EmulatedConnection extends ChannelDuplexHandler {
     }
 
     void writeToSocket(ByteBuf bytes) {
+        inFlightBytes -= bytes.readableBytes();
+        link.changed(this);
+        if (blockedBytes == 0) {
+            ByteBuffer direct = link.inNativeMemory(bytes);
+            socket.writeSome(direct);
+            bytes.skipBytes(direct.position());
+        }
         int length = bytes.readableBytes();
-        inFlightBytes -= length;
+        if (length == 0) {
+            bytes.release();
+            return;
+        }
         blockedBytes += length;
         unflushed = true;
-        link.changed(this);
         context().write(bytes).addListener(write -> {
             blockedBytes -= length;
             if (!write.isSuccess()) {
@@ -147,6 +168,16 @@ final class EmulatedConnection extends ChannelDuplexHandler {
         delivered = true;
         link.changed(this);
         context().fireChannelRead(bytes);
+    }
+
+    /** A native buffer has 16 KB or more however little it holds, and a long delay would keep thousands. */
+    private static ByteBuf onHeap(ByteBuf bytes) {
+        if (!bytes.isDirect()) {
+            return bytes;
+        }
+        ByteBuf copy = Unpooled.wrappedBuffer(ByteBufUtil.getBytes(bytes));
+        bytes.release();
+        return copy;
     }
 
     private ChannelHandlerContext context() {

@@ -6,6 +6,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.Future;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.Queue;
@@ -30,6 +31,7 @@ public final class EmulatedLink implements ConnectionHook {
     private final Queue<InFlight> inFlight = new ArrayDeque<>();
 
     private final Set<EmulatedConnection> changed = new LinkedHashSet<>();
+    private final ByteBuffer outgoing = ByteBuffer.allocateDirect(LinkDirection.TURN_BYTES);
     private LinkConditions conditions = LinkConditions.PERFECT;
     private boolean advancing;
     private @Nullable Future<?> timer;
@@ -51,6 +53,17 @@ public final class EmulatedLink implements ConnectionHook {
 
     void hold(EmulatedConnection connection, ByteBuf bytes, long sentNanos) {
         inFlight.add(new InFlight(connection, bytes, sentNanos + 1000L * conditions.delayMicros()));
+    }
+
+    /** Carries these bytes inwards if their turn has come, so that they need not be queued. */
+    boolean receivesAtOnce(int bytes) {
+        return ingress.carryIfFreeBy(System.nanoTime() + TICK_NANOS, bytes, source.get());
+    }
+
+    /** The copy lasts until the next call. */
+    ByteBuffer inNativeMemory(ByteBuf turn) {
+        turn.getBytes(turn.readerIndex(), outgoing.clear().limit(turn.readableBytes()));
+        return outgoing.flip();
     }
 
     /** Has the connection {@link EmulatedConnection#settle} before the present or the next advance ends. */

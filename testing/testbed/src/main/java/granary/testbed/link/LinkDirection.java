@@ -8,7 +8,7 @@ import java.util.function.ObjLongConsumer;
 /** One direction of a link. The connections that have bytes waiting take turns at its rate, a few packets at a time. */
 final class LinkDirection {
     /** About one TLS record, of which a receiver can use nothing until it has the whole. */
-    private static final int TURN_BYTES = 17 << 10;
+    static final int TURN_BYTES = 17 << 10;
 
     private final Queue<ConnectionQueue> waiting = new ArrayDeque<>();
 
@@ -57,6 +57,15 @@ final class LinkDirection {
 
     long freeNanos() {
         return freeNanos;
+    }
+
+    /** Gives these bytes their turn, if one is enough, nothing waits, and it would begin by then. */
+    boolean carryIfFreeBy(long nanos, int bytes, LinkConditions conditions) {
+        if (bytes > TURN_BYTES || !waiting.isEmpty() || freeNanos > nanos) {
+            return false;
+        }
+        freeNanos = Math.max(freeNanos, System.nanoTime()) + conditions.nanosToCarry(bytes);
+        return true;
     }
 
     /** Gives every turn that begins by then, so the rate is kept even if the call comes late. */
