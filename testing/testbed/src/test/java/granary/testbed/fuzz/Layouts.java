@@ -8,6 +8,9 @@ import granary.protocol.codec.Bytes;
 import granary.protocol.codec.Encodable;
 import granary.protocol.codec.LayoutReader;
 import granary.protocol.codec.MalformedException;
+import granary.protocol.genesis.Genesis;
+import granary.protocol.port.Disk;
+import granary.protocol.rows.ClosedHistory;
 import granary.storage.StorageNode;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
@@ -32,7 +35,13 @@ import java.util.stream.Stream;
  */
 final class Layouts {
     static final List<Method> READERS = Stream.of(
-                    LayoutReader.class, StorageNode.class, OrderingNode.class, ExecutionNode.class)
+                    LayoutReader.class,
+                    Genesis.class,
+                    Disk.class,
+                    ClosedHistory.class,
+                    StorageNode.class,
+                    OrderingNode.class,
+                    ExecutionNode.class)
             .flatMap(module -> classesBeside(module).stream())
             .flatMap(type -> Stream.of(type.getDeclaredMethods()))
             .filter(Layouts::readsALayout)
