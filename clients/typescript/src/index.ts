@@ -38,10 +38,12 @@ export {
   type HoldId,
   holdId,
   type Keyring,
+  type NetPosition,
   type Operation,
   originOfMember,
 } from './ledger/operation.ts';
 export { type Account, type Asset, type Hold, type MemberBook, nextAccount } from './ledger/records.ts';
+export type { RefusalPlace } from './ledger/refused-step.ts';
 export { type Body, type BodyParts, newBody, sign, signAll, Transaction } from './ledger/transaction.ts';
 export type { AssetEntry, AssetFeedPage } from './proof/asset-feed.ts';
 export type { FeedPage } from './proof/feed.ts';

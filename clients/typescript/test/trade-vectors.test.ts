@@ -5,8 +5,10 @@ import { hashOf } from '../src/crypto/hash.ts';
 import { fromHex, MalformedError, ProofError, Transaction, toHex } from '../src/index.ts';
 import { Entry, entryHash } from '../src/ledger/entry.ts';
 import { Genesis } from '../src/ledger/genesis.ts';
+import { isSameKey } from '../src/ledger/id.ts';
 import { Operation } from '../src/ledger/operation.ts';
 import { RegisterRecord } from '../src/ledger/records.ts';
+import { refusalPlace } from '../src/ledger/refused-step.ts';
 import { checkReceipt, Receipt } from '../src/proof/receipt.ts';
 import { checkLeaves, checkRecord, ProvenRecords, RecordProof, RegisterLeaf } from '../src/proof/register.ts';
 import { BlockRecord, checkSeal, Seal } from '../src/proof/seal.ts';
@@ -64,6 +66,22 @@ for (const suffix of ['', '-3'])
         );
     }
   });
+
+test('a refusal names the same step and account as in Java', () => {
+  const rows = rowsOf('docs/vectors/trade-3.csv');
+  const transactions = rows
+    .filter(([layout, , verdict]) => layout === 'transaction' && verdict === 'valid')
+    .map(([, , , hex = '']) => Transaction.parse(fromHex(hex)));
+  const places = rows
+    .filter(([layout]) => layout === 'receipt')
+    .map(([, , , hex = '']) => {
+      const { key, refusedStep } = decode(Receipt, fromHex(hex)).proven.result;
+      const refused = transactions.find((transaction) => isSameKey(transaction.key, key));
+      assert.ok(refused);
+      return refusedStep && refusalPlace(refusedStep, refused.body.operations);
+    });
+  assert.deepEqual(places, [undefined, { step: 0, account: 7n }, { step: 0, account: 2n }, { step: 1, role: 'payer' }]);
+});
 
 function faultOf(error: unknown): unknown {
   return error instanceof ProofError ? error.fault : error instanceof MalformedError && 'malformed';

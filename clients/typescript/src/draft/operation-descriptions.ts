@@ -54,6 +54,14 @@ export function sentenceOf(operation: Operation, referenced: ReferencedRecords):
       const held = `the ${amount(terms.amount, terms.from)} held for ${account(terms.to)}`;
       return `Release to ${account(terms.from)} what is left of ${held} in hold ${operation.hold}.`;
     }
+    case 'clear': {
+      const { house, positions } = operation;
+      const lines = positions.map(({ account: number, amount: net, hold }) => {
+        const what = net < 0n ? `pays ${amount(-net, house)}` : `gets ${amount(net, house)}`;
+        return `\n     Account ${number} ${what}${hold === undefined ? '' : `, with hold ${hold}`}.`;
+      });
+      return `Clear these positions through ${account(house)}. Each hold ends, and gives back what it has not paid.${lines.join('')}`;
+    }
     case 'set-restricted':
       return operation.restricted
         ? `Require the issuer's consent to other members' new accounts in ${operation.asset}.`

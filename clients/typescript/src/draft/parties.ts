@@ -69,6 +69,8 @@ export function partiesOf({ operations, signers }: Body, referenced: ReferencedR
           account(operation.account),
           ...(statusOf(operation.account) === 'frozen' ? [memberOf(operation.account)] : []),
         ];
+      case 'clear':
+        return [account(operation.house)];
       case 'post-hold':
         return [account(referenced.terms(operation.hold).poster)];
       case 'release-hold': {

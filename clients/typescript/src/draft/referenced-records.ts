@@ -83,6 +83,8 @@ export class ReferencedRecords {
       case 'post-hold':
       case 'release-hold':
         return this.#requireTerms(this.terms(operation.hold));
+      case 'clear':
+        return this.#requireBalanced(operation);
       case 'set-restricted':
         return this.#changeConsents(operation.asset, { restricted: operation.restricted });
       case 'set-member-consent':
@@ -91,6 +93,15 @@ export class ReferencedRecords {
       case 'set-issuer-freeze':
         this.#requirePower(operation.asset, operation.type === 'set-issuer-freeze' ? 'freeze' : 'consent');
         return this.#requireIssued(operation.asset, operation.account);
+    }
+  }
+
+  /** The positions' accounts and holds need no proof, since none of them signs, and the ledger refuses any of another asset. */
+  #requireBalanced({ house, positions }: Extract<Operation, { type: 'clear' }>): void {
+    this.scale(this.account(house).asset);
+    wellFormed(positions.reduce((sum, { amount }) => sum + amount, 0n) === 0n, 'the positions must add up to zero');
+    for (const { account, amount, hold } of positions) {
+      wellFormed(amount > 0n || hold !== undefined, `account ${account} is not paid, so its position needs a hold`);
     }
   }
 

@@ -21,6 +21,8 @@ export function operationFields(operation: Operation): JsonObject {
       const { evidence: _, ...rest } = operation;
       return rest;
     }
+    case 'clear':
+      return { ...operation, positions: operation.positions.map((position) => ({ ...position })) };
     case 'transfer':
     case 'issue':
     case 'redeem':

@@ -4,6 +4,7 @@ import { type JsonObject, objectIn, printJson, textIn } from '../codec/json.ts';
 import { decode, encode } from '../codec/layout.ts';
 import { Signatures } from '../crypto/quorum.ts';
 import type { Genesis } from '../ledger/genesis.ts';
+import { type RefusalPlace, refusalPlace } from '../ledger/refused-step.ts';
 import { Transaction } from '../ledger/transaction.ts';
 import { checkReceipt, type Outcome, ProvenResult, type Receipt } from '../proof/receipt.ts';
 import { ProvenBlock, Seal } from '../proof/seal.ts';
@@ -13,7 +14,7 @@ import { checkShown, type FileVerdict, find, handoversFor, openFile, withCarried
 const FORMAT = 'granary-receipt-2';
 
 /** What a receipt file proves: who paid what to whom, and how and when it ended. */
-export interface ReceiptFile {
+export interface ReceiptFile extends Partial<RefusalPlace> {
   readonly transaction: Transaction;
   readonly outcome: Outcome;
   /** What a refusal leaves open. Show it wherever the outcome is shown. */
@@ -46,6 +47,7 @@ export function verifyReceiptFile(known: Genesis, text: string): FileVerdict<Rec
     const value = {
       transaction,
       outcome,
+      ...placeIn(receipt, transaction),
       ...cautionOn(outcome, transaction.key.origin),
       height,
       position: receipt.proven.position,
@@ -91,10 +93,16 @@ function cautionOn(outcome: Outcome, origin: bigint): { caution?: string } {
   }
 }
 
+function placeIn({ proven, displacement }: Receipt, { body }: Transaction): RefusalPlace | undefined {
+  const { refusedStep } = proven.result;
+  return displacement === undefined && refusedStep ? refusalPlace(refusedStep, body.operations) : undefined;
+}
+
 function fields(genesis: Genesis, transaction: Transaction, receipt: Receipt): JsonObject {
   const { proven, block, seal, displacement } = receipt;
   const { key } = transaction;
   const isOwn = displacement === undefined;
+  const place = placeIn(receipt, transaction);
   const outcome = isOwn ? proven.result.outcome : 'conflict';
   return {
     format: FORMAT,
@@ -102,6 +110,7 @@ function fields(genesis: Genesis, transaction: Transaction, receipt: Receipt): J
     id: key.id,
     origin: key.origin,
     outcome: outcome === 'settled' ? outcome : `refused:${outcome}`,
+    ...(place && { ...place, step: BigInt(place.step) }),
     ...cautionOn(outcome, key.origin),
     height: BigInt(block.record.height),
     position: BigInt(proven.position),

@@ -3,6 +3,8 @@ import { Signatures } from '../crypto/quorum.ts';
 import { NoAnswerError, ProofError } from '../errors.ts';
 import type { Genesis } from '../ledger/genesis.ts';
 import type { TransactionKey } from '../ledger/id.ts';
+import type { Operation } from '../ledger/operation.ts';
+import { type RefusalPlace, refusalPlace } from '../ledger/refused-step.ts';
 import { checkExpiry, checkReceipt, type Outcome, Receipt } from '../proof/receipt.ts';
 import { isHistoric } from '../proof/seal.ts';
 import { proofIn, type Reply } from './link.ts';
@@ -20,7 +22,7 @@ interface Saved {
 export type ProvenAnswer =
   | (Saved & { readonly status: 'settled' })
   /** It changed nothing, and never will. A new attempt needs a new id. */
-  | (Saved & { readonly status: 'refused'; readonly outcome: Exclude<Outcome, 'settled'> })
+  | (Saved & Partial<RefusalPlace> & { readonly status: 'refused'; readonly outcome: Exclude<Outcome, 'settled'> })
   /** It did not run and never will, as these executors signed. Send it with a new id. */
   | { readonly status: 'expired'; readonly key: TransactionKey; readonly executors: Signatures };
 
@@ -35,7 +37,12 @@ export type Answer =
   | { readonly status: 'unknown'; readonly key: TransactionKey; readonly cause: Error };
 
 /** The outcome that the gateway reports is never read. A refusal's proof comes inside a problem, as its `result`. */
-export function answerIn(genesis: Genesis, key: TransactionKey, reply: Reply): ProvenAnswer | undefined {
+export function answerIn(
+  genesis: Genesis,
+  key: TransactionKey,
+  reply: Reply,
+  operations: readonly Operation[] = [],
+): ProvenAnswer | undefined {
   const result = (reply.result ?? reply) as Reply;
   const absence = proofIn(result, 'absence');
   if (absence !== undefined) {
@@ -53,7 +60,9 @@ export function answerIn(genesis: Genesis, key: TransactionKey, reply: Reply): P
   const outcome = checkReceipt(genesis, key, receipt);
   requirePresent(isHistoric(genesis, [receipt.seal]));
   const saved = { key, height: receipt.block.record.height, position: receipt.proven.position, receipt };
-  return outcome === 'settled' ? { status: outcome, ...saved } : { status: 'refused', outcome, ...saved };
+  if (outcome === 'settled') return { status: outcome, ...saved };
+  const refusedStep = displacement === undefined ? receipt.proven.result.refusedStep : undefined;
+  return { status: 'refused', outcome, ...(refusedStep && refusalPlace(refusedStep, operations)), ...saved };
 }
 
 /** Retired keys may have made a proof of an ended epoch. But it is no lie, since the gateway may not have heard of the end. */

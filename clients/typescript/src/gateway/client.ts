@@ -124,7 +124,7 @@ export class GranaryClient {
       throw cause;
     }
     const body = JSON.stringify({ transaction: toBase64(transaction.bytes) });
-    return this.#answer(transaction.key, { path: '/v1/transactions', body }, options);
+    return this.#answer(transaction.key, { path: '/v1/transactions', body }, options, transaction);
   }
 
   /** Watches without sending. The key is in every entry that the transaction made. */
@@ -467,9 +467,14 @@ export class GranaryClient {
     return read;
   }
 
-  async #answer(key: TransactionKey, request: { path: string; body?: string }, options?: CallOptions): Promise<Answer> {
+  async #answer(
+    key: TransactionKey,
+    request: { path: string; body?: string },
+    options?: CallOptions,
+    sent?: Transaction,
+  ): Promise<Answer> {
     const about = `transaction ${key.id}`;
-    const believe = (reply: Reply) => answerIn(this.genesis, key, reply);
+    const believe = (reply: Reply) => answerIn(this.genesis, key, reply, sent?.body.operations);
     try {
       const answer = await within(options, (deadline) => this.#askOutcome({ ...request, about, believe }, deadline));
       if (answer.status !== 'expired') await this.#floor.raiseToProven(answer.height);

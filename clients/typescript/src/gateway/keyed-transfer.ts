@@ -34,7 +34,7 @@ export function keyedAnswerIn(genesis: Genesis, reply: Reply, asked: KeyedQuesti
   const bytes = proofIn(result, 'transaction');
   if (bytes === undefined) return answerWithoutTransaction(genesis, result, asked);
   const transaction = Transaction.parse(bytes);
-  const answer = answerIn(genesis, transaction.key, reply);
+  const answer = answerIn(genesis, transaction.key, reply, transaction.body.operations);
   if (answer === undefined) return undefined;
   transaction.verify(genesis);
   const isOrdered = asked.order === undefined || pays(transaction, asked.order);

@@ -22,6 +22,7 @@ const Kind = oneOf('kind of entry', 0, [
   'consent-withdrawn',
   'consent-given',
   'return',
+  'clearing',
 ]);
 
 /**

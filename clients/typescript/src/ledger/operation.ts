@@ -7,6 +7,7 @@ import {
   type Layout,
   list,
   oneOf,
+  optional,
   publicKey,
   signature,
   struct,
@@ -74,6 +75,28 @@ const PaymentEvidence = struct({
   witnesses: list(u8, struct({ key: publicKey, signature })),
 });
 
+export const MAX_POSITIONS = 1000;
+
+/** What an account gets in a clearing, or owes if the amount is negative. A debt is paid from the hold, and the rest goes back. */
+export interface NetPosition {
+  readonly account: bigint;
+  readonly amount: bigint;
+  readonly hold?: HoldId;
+}
+
+const NetPositions = checked(
+  list(
+    u16,
+    converted(
+      struct({ account: i64, amount: i64, hold: optional(HoldId) }),
+      ({ hold, ...rest }): NetPosition => (hold === undefined ? rest : { ...rest, hold }),
+      (position) => ({ ...position, hold: position.hold }),
+    ),
+  ),
+  ({ length }) => length >= 1 && length <= MAX_POSITIONS,
+  'a clearing has 1 to 1,000 positions',
+);
+
 /**
  * One step of a transaction; docs/ledger.md says who must sign each. Amounts are in minor units. Any numbers are well
  * formed here: the ledger refuses a bad amount or account, with a receipt.
@@ -102,6 +125,7 @@ export const Step = union('operation', 1, {
   ticket: Ticket,
   // `client.returnOf` makes one. The `payment` is ORIGIN.UUID.STEP, and `sequence` is that of the entry by which `from` was paid.
   return: struct({ from: i64, to: i64, amount: i64, payment: StepName, sequence: i64, evidence: PaymentEvidence }),
+  clear: struct({ house: i64, positions: NetPositions }),
 });
 export type Operation = Exclude<ValueOf<typeof Step>, { type: 'claim' | 'ticket' }>;
 export const Operation: Layout<Operation> = converted(
@@ -112,6 +136,11 @@ export const Operation: Layout<Operation> = converted(
   },
   (operation) => operation,
 );
+
+/** Counts the positions of all the clearings among these operations. */
+export function positionsIn(operations: readonly Operation[]): number {
+  return operations.reduce((count, each) => count + (each.type === 'clear' ? each.positions.length : 0), 0);
+}
 
 /** The hold that a transaction places with its operation number `step`, counted from 0. */
 export function holdId(placing: { origin: bigint; id: TransactionId }, step: number): HoldId {

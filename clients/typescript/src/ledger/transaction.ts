@@ -25,11 +25,13 @@ import { holds, wellFormed } from '../errors.ts';
 import type { Claim } from './claim.ts';
 import type { Genesis } from './genesis.ts';
 import { newTransactionId, TransactionId, type TransactionKey } from './id.ts';
-import { type Operation, originOfMember, Step } from './operation.ts';
+import { MAX_POSITIONS, type Operation, originOfMember, positionsIn, Step } from './operation.ts';
 import { Reference } from './reference.ts';
 import type { Ticket } from './ticket.ts';
 
 const MAX_BYTES = 8192;
+const BYTES_OF_POSITION = 42;
+const TOO_LARGE = `a transaction has at most ${MAX_BYTES} bytes, and ${BYTES_OF_POSITION} more for each position`;
 export const MAX_BODIES = 128;
 
 /** In its bytes, a body's claim or ticket is one more operation at the end. */
@@ -66,6 +68,11 @@ export const Body = checked(
       wellFormed(
         operations.length === steps.length - (last?.type === 'claim' || last?.type === 'ticket' ? 1 : 0),
         'a ticket or a claim must come last',
+      );
+      wellFormed(positionsIn(operations) <= MAX_POSITIONS, 'a transaction has at most 1,000 positions');
+      wellFormed(
+        positionsIn(operations) === 0 || operations.every(({ type }) => type !== 'return'),
+        'a transaction has clearings or returns, not both',
       );
       return {
         ...rest,
@@ -145,9 +152,10 @@ export class Transaction {
   readonly #bytes: Uint8Array;
 
   private constructor(encoded: Uint8Array) {
-    wellFormed(encoded.length <= MAX_BYTES, `a transaction has at most ${MAX_BYTES} bytes`);
+    wellFormed(encoded.length <= MAX_BYTES + MAX_POSITIONS * BYTES_OF_POSITION, TOO_LARGE);
     this.#bytes = new Uint8Array(encoded);
     ({ body: this.body, authorisations: this.authorisations } = decode(Signed, encoded));
+    wellFormed(encoded.length <= MAX_BYTES + positionsIn(this.body.operations) * BYTES_OF_POSITION, TOO_LARGE);
     this.key = keyOf(this.body);
   }
 

@@ -1,10 +1,11 @@
-import { i32, oneOf, struct, type ValueOf } from '../codec/layout.ts';
+import { converted, decode, encode, hash, i32, i64, oneOf, struct, u8, type ValueOf } from '../codec/layout.ts';
 import { hashOf } from '../crypto/hash.ts';
 import { Path, rootFrom } from '../crypto/merkle.ts';
 import { checkQuorum, type Signatures } from '../crypto/quorum.ts';
-import { holds } from '../errors.ts';
+import { holds, wellFormed } from '../errors.ts';
 import type { Genesis } from '../ledger/genesis.ts';
 import { isSameKey, TransactionKey, windowOf } from '../ledger/id.ts';
+import type { RefusedStep } from '../ledger/refused-step.ts';
 import { checkBlock, checkSeal, epochOf, isAnachronism, ProvenBlock, Seal, type Trail } from './seal.ts';
 
 /** How a transaction ended. Every outcome is final, and all but the first are refusals that changed nothing. */
@@ -45,6 +46,8 @@ export const Outcome = oneOf(
     'unproven-payment',
     'over-returned',
     'payment-too-old',
+    'unbalanced',
+    'wrong-hold',
   ],
   { 'ticket-used': 27 },
 );
@@ -68,7 +71,46 @@ export function usesTicket(outcome: Outcome): boolean {
   return ![...LEAVE_THE_ID_UNUSED, 'ticket-used', 'bad-ticket', 'tickets-full'].includes(outcome);
 }
 
-export const Result = struct({ key: TransactionKey, outcome: Outcome });
+const PlainResult = struct({ key: TransactionKey, outcome: Outcome });
+const ResultWords = struct({ origin: i64, high: i64, low: i64, bodyHash: hash, code: u8 });
+const HAS_STEP = 128;
+const NUMBER_BITS = 2n ** 53n - 1n;
+const VARIANT_BITS = 3n << 62n;
+
+/** From version 3 on, a result says which step refused it, in bits of the key that say nothing else. */
+export const Result = converted(
+  ResultWords,
+  (words): ValueOf<typeof PlainResult> & { readonly refusedStep?: RefusedStep } => {
+    if (words.code < HAS_STEP) return decode(PlainResult, encode(ResultWords, words));
+    const { origin, high, low, bodyHash, code } = words;
+    const plain = {
+      origin: (((origin >> 53n) & 1n) << 62n) | (origin & NUMBER_BITS),
+      high: (high & ~0xf000n) | 0x7000n,
+      low: BigInt.asIntN(64, (low & ~VARIANT_BITS) | (1n << 63n)),
+      bodyHash,
+      code: code - HAS_STEP,
+    };
+    const step = Number(((high & 0xf000n) >> 10n) | ((low >> 62n) & 3n));
+    wellFormed(step < 32 && plain.code > 0, 'no transaction has that step');
+    return {
+      ...decode(PlainResult, encode(ResultWords, plain)),
+      refusedStep: { step, party: Number((origin >> 54n) & 1023n) },
+    };
+  },
+  (result) => {
+    const words = decode(ResultWords, encode(PlainResult, result));
+    if (result.refusedStep === undefined) return words;
+    const { origin, high, low, bodyHash, code } = words;
+    const [step, party] = [BigInt(result.refusedStep.step), BigInt(result.refusedStep.party)];
+    return {
+      origin: BigInt.asIntN(64, (party << 54n) | ((origin >> 62n) << 53n) | (origin & NUMBER_BITS)),
+      high: (high & ~0xf000n) | ((step << 10n) & 0xf000n),
+      low: BigInt.asIntN(64, (low & ~VARIANT_BITS) | (step << 62n)),
+      bodyHash,
+      code: code + HAS_STEP,
+    };
+  },
+);
 export const ProvenResult = struct({ result: Result, position: i32, path: Path });
 
 /** Proof of one result. The seal is of the result's block, or of any later one. */

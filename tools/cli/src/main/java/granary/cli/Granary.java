@@ -25,6 +25,7 @@ import granary.cli.prove.StatementCommand;
 import granary.cli.prove.VerifyCommand;
 import granary.cli.settle.AccountCommand;
 import granary.cli.settle.AssetCommand;
+import granary.cli.settle.ClearingCommand;
 import granary.cli.settle.HoldCommand;
 import granary.cli.settle.KeyCommand;
 import granary.cli.settle.NettingCommand;
@@ -113,6 +114,7 @@ public final class Granary extends BaseCommand {
                 ReturnCommand.class,
                 HoldCommand.class,
                 TradeCommand.class,
+                ClearingCommand.class,
                 RouteCommand.class,
                 NettingCommand.class,
                 StatementCommand.class,

@@ -13,6 +13,7 @@ final class OperationRights {
                     Operation.Return _,
                     Operation.PlaceHold _,
                     Operation.PostHold _,
+                    Operation.Clear _,
                     Operation.ReleaseHold _ -> Permission.PAY;
             case Operation.OpenAccount _ -> Permission.OPEN;
             case Operation.SetStatus set -> set.status() == AccountStatus.CLOSED ? Permission.OPEN : Permission.FREEZE;

@@ -58,6 +58,8 @@ public final class SpendingTotal {
                     requireNotForMember(body, terms, proofBundle);
                     add(terms.releaser(), terms.from(), terms.amount(), proofBundle);
                 }
+                case Operation.Clear _ ->
+                    throw new NotGrantedException("a token with limits may not have a clearing signed");
                 case Operation.Issue issue -> add(issue.to(), issue.asset(), issue.amount(), proofBundle);
                 case Operation.Redeem redeem -> add(redeem.from(), redeem.asset(), redeem.amount(), proofBundle);
                 case Operation.DefineAsset _,

@@ -2,6 +2,7 @@ package granary.gateway.api;
 
 import granary.client.answer.Answer;
 import granary.client.file.ReceiptFile;
+import granary.client.file.RefusalFields;
 import granary.gateway.http.ApiCall;
 import granary.gateway.http.ErrorCatalogue;
 import granary.gateway.http.Json;
@@ -13,6 +14,7 @@ import granary.protocol.state.OutcomeProof;
 import granary.protocol.transaction.Operation;
 import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionKey;
+import java.util.List;
 import java.util.Optional;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -24,6 +26,7 @@ final class OutcomeJson {
         ObjectNode json = Json.putKey(Json.object(), answer.key()).put("outcome", answer.toString());
         if (answer instanceof Answer.Saved saved) {
             json.put("height", saved.height()).put("position", saved.position());
+            json.setAll(RefusalFields.of(saved.proof(), List.of()));
             if (!saved.proof().isOwn()) {
                 json.put("displaced", true);
             }
@@ -45,6 +48,10 @@ final class OutcomeJson {
         ObjectNode json = proven(answer);
         transaction.ifPresent(
                 known -> json.put("transaction", Json.base64(known.bytes().array())));
+        if (answer instanceof Answer.Refused refused && transaction.isPresent()) {
+            json.setAll(
+                    RefusalFields.of(refused.proof(), transaction.get().body().operations()));
+        }
         return json;
     }
 

@@ -56,9 +56,7 @@ public final class PaymentRoutes implements RouteGroup {
         routes.post(
                 "/v1/transfers/bulk",
                 admission.admitByLength(RequestClass.SMALL_BULK, RequestClass.BULK, this::bulk, "wait", "proofs"));
-        routes.post(
-                "/v1/operations",
-                admission.admitAnySigner(RequestClass.SIGNING, this::operations, "wait", ApiCall.HANDOVERS));
+        routes.post("/v1/operations", admission.admitOperations(this::operations, "wait", ApiCall.HANDOVERS));
     }
 
     private void transfer(ApiCall call) throws InterruptedException, TimeoutException {

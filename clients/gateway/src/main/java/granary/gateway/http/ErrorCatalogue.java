@@ -60,6 +60,9 @@ public final class ErrorCatalogue {
             case UNPROVEN_PAYMENT -> "The return does not prove its payment, or was drafted in an earlier epoch";
             case OVER_RETURNED -> "The payment's returns would add up to more than was paid";
             case PAYMENT_TOO_OLD -> "Too many later payments have been returned: pay it back with a transfer";
+            case UNBALANCED -> "A clearing's positions do not add up to zero";
+            case WRONG_HOLD ->
+                "A position's hold is not on its account, or the house is not its payee, poster and releaser";
             case TICKET_USED -> "The draft has run already, or was called off: ask for its outcome";
             case BAD_TICKET ->
                 "The draft's deadline has passed or is over a day ahead, or the origin is no party to it";

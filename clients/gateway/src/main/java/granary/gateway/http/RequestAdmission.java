@@ -96,6 +96,16 @@ public final class RequestAdmission {
         return admitWith(requestClass, Permission.FOR_OPERATIONS, action, parameters);
     }
 
+    /** Wraps an action like {@link #admitAnySigner}, in the class that the request's stated length needs. */
+    public Handler admitOperations(Action action, String... parameters) {
+        Handler asUsual = admitAnySigner(RequestClass.SIGNING, action, parameters);
+        Handler asClearing = admitAnySigner(RequestClass.CLEARING, action, parameters);
+        return context -> (context.req().getContentLengthLong() > RequestClass.SIGNING.maxBodyBytes
+                        ? asClearing
+                        : asUsual)
+                .handle(context);
+    }
+
     private Handler admitWith(RequestClass requestClass, Set<Permission> anyOf, Action action, String... parameters) {
         FairConcurrencyLimit shared =
                 places.computeIfAbsent(requestClass, _ -> new FairConcurrencyLimit(requestClass.atOnce));

@@ -22,12 +22,14 @@ public enum RequestClass {
     STATEMENTS(Permission.READ, 6, 0, 32 << 20),
     STREAMING(Permission.READ, 96, 0, 1 << 20),
     DRAFTING(Permission.READ, 48, 1 << 20, 2 << 20),
-    /** Requests to submit transactions that others have signed. The largest takes 11 kB in base64. */
-    CARRYING(Permission.SEND, 1536, 64 << 10, 128 << 10),
+    /** Requests to submit transactions that others have signed. The largest takes 67 kB in base64. */
+    CARRYING(Permission.SEND, 1536, 72 << 10, 128 << 10),
     CARRYING_DRAFTS(Permission.SEND, 48, 1 << 20, 2 << 20),
     /** Requests to sign other members' payments by this member's routes. */
     ROUTING(Permission.ROUTE, 96, 2 << 20, 1 << 20),
     SIGNING(Permission.PAY, 3072, 64 << 10, 128 << 10),
+    /** Operations whose stated length is more than that, which only a clearing needs. */
+    CLEARING(Permission.PAY, 24, 256 << 10, 2 << 20),
     SIGNING_DRAFTS(Permission.PAY, 24, 1 << 20, 2 << 20),
     /** Bulks that state their length, and are short. Each waits for two blocks, so it takes many to keep the ledger busy. */
     SMALL_BULK(Permission.PAY, 384, 64 << 10, 128 << 10),
@@ -53,7 +55,17 @@ public enum RequestClass {
     boolean usuallyCarriesHandovers() {
         return switch (this) {
             case STATEMENTS, DRAFTING, CARRYING_DRAFTS, SIGNING_DRAFTS, WATCHING, LISTING -> true;
-            case PUBLIC, READING, MONITORING, STREAMING, CARRYING, ROUTING, SIGNING, SMALL_BULK, BULK, FILES -> false;
+            case PUBLIC,
+                    READING,
+                    MONITORING,
+                    STREAMING,
+                    CARRYING,
+                    ROUTING,
+                    SIGNING,
+                    CLEARING,
+                    SMALL_BULK,
+                    BULK,
+                    FILES -> false;
         };
     }
 

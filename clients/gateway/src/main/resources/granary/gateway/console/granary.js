@@ -3486,6 +3486,19 @@ var PaymentEvidence = struct({
   attested: bytes(u8),
   witnesses: list(u8, struct({ key: publicKey, signature }))
 });
+var MAX_POSITIONS = 1e3;
+var NetPositions = checked(
+  list(
+    u16,
+    converted(
+      struct({ account: i64, amount: i64, hold: optional(HoldId) }),
+      ({ hold, ...rest2 }) => hold === void 0 ? rest2 : { ...rest2, hold },
+      (position) => ({ ...position, hold: position.hold })
+    )
+  ),
+  ({ length }) => length >= 1 && length <= MAX_POSITIONS,
+  "a clearing has 1 to 1,000 positions"
+);
 var Step = union("operation", 1, {
   transfer: struct({ from: i64, to: i64, amount: i64 }),
   "define-asset": Definition,
@@ -3509,7 +3522,8 @@ var Step = union("operation", 1, {
   "set-issuer-freeze": struct({ asset: AssetId, account: i64, frozen: flag }),
   ticket: Ticket,
   // `client.returnOf` makes one. The `payment` is ORIGIN.UUID.STEP, and `sequence` is that of the entry by which `from` was paid.
-  return: struct({ from: i64, to: i64, amount: i64, payment: StepName, sequence: i64, evidence: PaymentEvidence })
+  return: struct({ from: i64, to: i64, amount: i64, payment: StepName, sequence: i64, evidence: PaymentEvidence }),
+  clear: struct({ house: i64, positions: NetPositions })
 });
 var Operation = converted(
   Step,
@@ -3519,6 +3533,9 @@ var Operation = converted(
   },
   (operation) => operation
 );
+function positionsIn(operations) {
+  return operations.reduce((count2, each) => count2 + (each.type === "clear" ? each.positions.length : 0), 0);
+}
 function holdId(placing, step) {
   return `${placing.origin}.${placing.id}.${step}`;
 }
@@ -3536,6 +3553,8 @@ var Reference = checked(
 
 // src/ledger/transaction.ts
 var MAX_BYTES2 = 8192;
+var BYTES_OF_POSITION = 42;
+var TOO_LARGE = `a transaction has at most ${MAX_BYTES2} bytes, and ${BYTES_OF_POSITION} more for each position`;
 var MAX_BODIES = 128;
 var BodyBytes = struct({
   networkTag: fixed(4),
@@ -3563,6 +3582,11 @@ var Body = checked(
       wellFormed(
         operations.length === steps.length - (last?.type === "claim" || last?.type === "ticket" ? 1 : 0),
         "a ticket or a claim must come last"
+      );
+      wellFormed(positionsIn(operations) <= MAX_POSITIONS, "a transaction has at most 1,000 positions");
+      wellFormed(
+        positionsIn(operations) === 0 || operations.every(({ type }) => type !== "return"),
+        "a transaction has clearings or returns, not both"
       );
       return {
         ...rest2,
@@ -3613,9 +3637,10 @@ var Transaction = class _Transaction {
   key;
   #bytes;
   constructor(encoded) {
-    wellFormed(encoded.length <= MAX_BYTES2, `a transaction has at most ${MAX_BYTES2} bytes`);
+    wellFormed(encoded.length <= MAX_BYTES2 + MAX_POSITIONS * BYTES_OF_POSITION, TOO_LARGE);
     this.#bytes = new Uint8Array(encoded);
     ({ body: this.body, authorisations: this.authorisations } = decode(Signed2, encoded));
+    wellFormed(encoded.length <= MAX_BYTES2 + positionsIn(this.body.operations) * BYTES_OF_POSITION, TOO_LARGE);
     this.key = keyOf(this.body);
   }
   static parse(encoded) {
@@ -3755,6 +3780,8 @@ function partiesOf({ operations, signers }, referenced) {
           account(operation.account),
           ...statusOf(operation.account) === "frozen" ? [memberOf(operation.account)] : []
         ];
+      case "clear":
+        return [account(operation.house)];
       case "post-hold":
         return [account(referenced.terms(operation.hold).poster)];
       case "release-hold": {
@@ -4068,6 +4095,8 @@ var ReferencedRecords = class {
       case "post-hold":
       case "release-hold":
         return this.#requireTerms(this.terms(operation.hold));
+      case "clear":
+        return this.#requireBalanced(operation);
       case "set-restricted":
         return this.#changeConsents(operation.asset, { restricted: operation.restricted });
       case "set-member-consent":
@@ -4076,6 +4105,14 @@ var ReferencedRecords = class {
       case "set-issuer-freeze":
         this.#requirePower(operation.asset, operation.type === "set-issuer-freeze" ? "freeze" : "consent");
         return this.#requireIssued(operation.asset, operation.account);
+    }
+  }
+  /** The positions' accounts and holds need no proof, since none of them signs, and the ledger refuses any of another asset. */
+  #requireBalanced({ house, positions }) {
+    this.scale(this.account(house).asset);
+    wellFormed(positions.reduce((sum, { amount }) => sum + amount, 0n) === 0n, "the positions must add up to zero");
+    for (const { account, amount, hold } of positions) {
+      wellFormed(amount > 0n || hold !== void 0, `account ${account} is not paid, so its position needs a hold`);
     }
   }
   #requireHolds(number, asset) {
@@ -4329,6 +4366,15 @@ function sentenceOf(operation, referenced) {
       const held = `the ${amount(terms.amount, terms.from)} held for ${account(terms.to)}`;
       return `Release to ${account(terms.from)} what is left of ${held} in hold ${operation.hold}.`;
     }
+    case "clear": {
+      const { house, positions } = operation;
+      const lines = positions.map(({ account: number, amount: net, hold }) => {
+        const what = net < 0n ? `pays ${amount(-net, house)}` : `gets ${amount(net, house)}`;
+        return `
+     Account ${number} ${what}${hold === void 0 ? "" : `, with hold ${hold}`}.`;
+      });
+      return `Clear these positions through ${account(house)}. Each hold ends, and gives back what it has not paid.${lines.join("")}`;
+    }
     case "set-restricted":
       return operation.restricted ? `Require the issuer's consent to other members' new accounts in ${operation.asset}.` : `Let members open accounts in ${operation.asset} without the issuer's consent.`;
     case "set-member-consent": {
@@ -4446,7 +4492,8 @@ var Kind2 = oneOf("kind of entry", 0, [
   "issuer-thaw",
   "consent-withdrawn",
   "consent-given",
-  "return"
+  "return",
+  "clearing"
 ]);
 var Entry = struct({
   previous: hash,
@@ -4890,6 +4937,44 @@ function returnOfFirst(genesis, page, account, amount) {
   };
 }
 
+// src/ledger/refused-step.ts
+function refusalPlace({ step, party }, operations) {
+  const operation = operations[step];
+  const found = operation && accountsOf(operation)[party];
+  if (found === void 0) return { step };
+  return typeof found === "bigint" ? { step, account: found } : { step, role: found };
+}
+function accountsOf(operation) {
+  switch (operation.type) {
+    case "transfer":
+    case "return":
+      return [operation.from, operation.to];
+    case "define-asset":
+      return [operation.issuer];
+    case "issue":
+      return [operation.to, "issuer"];
+    case "redeem":
+      return [operation.from, "issuer"];
+    case "open-account":
+    case "set-status":
+    case "rekey":
+      return [operation.account];
+    case "place-hold":
+      return [operation.from, operation.to, operation.poster, operation.releaser];
+    case "post-hold":
+    case "release-hold":
+      return ["payer", "payee", "poster", "releaser"];
+    case "set-restricted":
+    case "set-member-consent":
+      return ["issuer"];
+    case "set-account-consent":
+    case "set-issuer-freeze":
+      return [operation.account, "issuer"];
+    case "clear":
+      return [operation.house, ...operation.positions.map(({ account }) => account)];
+  }
+}
+
 // src/proof/receipt.ts
 var Outcome = oneOf(
   "outcome",
@@ -4927,7 +5012,9 @@ var Outcome = oneOf(
     "tickets-full",
     "unproven-payment",
     "over-returned",
-    "payment-too-old"
+    "payment-too-old",
+    "unbalanced",
+    "wrong-hold"
   ],
   { "ticket-used": 27 }
 );
@@ -4944,7 +5031,44 @@ function usesId(outcome) {
 function usesTicket(outcome) {
   return ![...LEAVE_THE_ID_UNUSED, "ticket-used", "bad-ticket", "tickets-full"].includes(outcome);
 }
-var Result = struct({ key: TransactionKey, outcome: Outcome });
+var PlainResult = struct({ key: TransactionKey, outcome: Outcome });
+var ResultWords = struct({ origin: i64, high: i64, low: i64, bodyHash: hash, code: u8 });
+var HAS_STEP = 128;
+var NUMBER_BITS = 2n ** 53n - 1n;
+var VARIANT_BITS = 3n << 62n;
+var Result = converted(
+  ResultWords,
+  (words2) => {
+    if (words2.code < HAS_STEP) return decode(PlainResult, encode(ResultWords, words2));
+    const { origin, high, low, bodyHash, code } = words2;
+    const plain = {
+      origin: (origin >> 53n & 1n) << 62n | origin & NUMBER_BITS,
+      high: high & ~0xf000n | 0x7000n,
+      low: BigInt.asIntN(64, low & ~VARIANT_BITS | 1n << 63n),
+      bodyHash,
+      code: code - HAS_STEP
+    };
+    const step = Number((high & 0xf000n) >> 10n | low >> 62n & 3n);
+    wellFormed(step < 32 && plain.code > 0, "no transaction has that step");
+    return {
+      ...decode(PlainResult, encode(ResultWords, plain)),
+      refusedStep: { step, party: Number(origin >> 54n & 1023n) }
+    };
+  },
+  (result) => {
+    const words2 = decode(ResultWords, encode(PlainResult, result));
+    if (result.refusedStep === void 0) return words2;
+    const { origin, high, low, bodyHash, code } = words2;
+    const [step, party] = [BigInt(result.refusedStep.step), BigInt(result.refusedStep.party)];
+    return {
+      origin: BigInt.asIntN(64, party << 54n | origin >> 62n << 53n | origin & NUMBER_BITS),
+      high: high & ~0xf000n | step << 10n & 0xf000n,
+      low: BigInt.asIntN(64, low & ~VARIANT_BITS | step << 62n),
+      bodyHash,
+      code: code + HAS_STEP
+    };
+  }
+);
 var ProvenResult = struct({ result: Result, position: i32, path: Path });
 var Receipt = struct({ proven: ProvenResult, block: ProvenBlock, seal: Seal });
 function checkReceipt(genesis, key, receipt, trail) {
@@ -5129,7 +5253,7 @@ function pause(millis, deadline) {
 }
 
 // src/gateway/answer.ts
-function answerIn(genesis, key, reply) {
+function answerIn(genesis, key, reply, operations = []) {
   const result = reply.result ?? reply;
   const absence = proofIn(result, "absence");
   if (absence !== void 0) {
@@ -5147,7 +5271,9 @@ function answerIn(genesis, key, reply) {
   const outcome = checkReceipt(genesis, key, receipt);
   requirePresent(isHistoric(genesis, [receipt.seal]));
   const saved = { key, height: receipt.block.record.height, position: receipt.proven.position, receipt };
-  return outcome === "settled" ? { status: outcome, ...saved } : { status: "refused", outcome, ...saved };
+  if (outcome === "settled") return { status: outcome, ...saved };
+  const refusedStep = displacement === void 0 ? receipt.proven.result.refusedStep : void 0;
+  return { status: "refused", outcome, ...refusedStep && refusalPlace(refusedStep, operations), ...saved };
 }
 function requirePresent(historic = false) {
   if (historic) throw new NoAnswerError("its proof is of an epoch that has ended");
@@ -5274,7 +5400,7 @@ function keyedAnswerIn(genesis, reply, asked) {
   const bytes2 = proofIn(result, "transaction");
   if (bytes2 === void 0) return answerWithoutTransaction(genesis, result, asked);
   const transaction = Transaction.parse(bytes2);
-  const answer = answerIn(genesis, transaction.key, reply);
+  const answer = answerIn(genesis, transaction.key, reply, transaction.body.operations);
   if (answer === void 0) return void 0;
   transaction.verify(genesis);
   const isOrdered = asked.order === void 0 || pays(transaction, asked.order);
@@ -5457,7 +5583,7 @@ var GranaryClient = class {
       throw cause;
     }
     const body = JSON.stringify({ transaction: toBase64(transaction.bytes) });
-    return this.#answer(transaction.key, { path: "/v1/transactions", body }, options);
+    return this.#answer(transaction.key, { path: "/v1/transactions", body }, options, transaction);
   }
   /** Watches without sending. The key is in every entry that the transaction made. */
   async outcome(key, options) {
@@ -5738,9 +5864,9 @@ var GranaryClient = class {
     await this.#floor.raiseToProven(read.height);
     return read;
   }
-  async #answer(key, request, options) {
+  async #answer(key, request, options, sent) {
     const about = `transaction ${key.id}`;
-    const believe = (reply) => answerIn(this.genesis, key, reply);
+    const believe = (reply) => answerIn(this.genesis, key, reply, sent?.body.operations);
     try {
       const answer = await within(options, (deadline) => this.#askOutcome({ ...request, about, believe }, deadline));
       if (answer.status !== "expired") await this.#floor.raiseToProven(answer.height);
@@ -5887,6 +6013,8 @@ function operationFields(operation) {
       const { evidence: _, ...rest2 } = operation;
       return rest2;
     }
+    case "clear":
+      return { ...operation, positions: operation.positions.map((position) => ({ ...position })) };
     case "transfer":
     case "issue":
     case "redeem":
@@ -5930,6 +6058,7 @@ function verifyReceiptFile(known, text2) {
     const value = {
       transaction,
       outcome,
+      ...placeIn(receipt, transaction),
       ...cautionOn(outcome, transaction.key.origin),
       height,
       position: receipt.proven.position,
@@ -5969,10 +6098,15 @@ function cautionOn(outcome, origin) {
       };
   }
 }
+function placeIn({ proven, displacement }, { body }) {
+  const { refusedStep } = proven.result;
+  return displacement === void 0 && refusedStep ? refusalPlace(refusedStep, body.operations) : void 0;
+}
 function fields2(genesis, transaction, receipt) {
   const { proven, block, seal, displacement } = receipt;
   const { key } = transaction;
   const isOwn = displacement === void 0;
+  const place = placeIn(receipt, transaction);
   const outcome = isOwn ? proven.result.outcome : "conflict";
   return {
     format: FORMAT4,
@@ -5980,6 +6114,7 @@ function fields2(genesis, transaction, receipt) {
     id: key.id,
     origin: key.origin,
     outcome: outcome === "settled" ? outcome : `refused:${outcome}`,
+    ...place && { ...place, step: BigInt(place.step) },
     ...cautionOn(outcome, key.origin),
     height: BigInt(block.record.height),
     position: BigInt(proven.position),

@@ -7,8 +7,10 @@ import granary.protocol.transaction.Goods;
 import granary.protocol.transaction.HoldId;
 import granary.protocol.transaction.IssuerPowers;
 import granary.protocol.transaction.Keyring;
+import granary.protocol.transaction.NetPosition;
 import granary.protocol.transaction.Operation;
 import java.time.Instant;
+import java.util.List;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
@@ -55,6 +57,16 @@ public final class OperationFields {
             case Operation.PostHold(HoldId hold, long amount) ->
                 type("post-hold").put("hold", hold.toString()).put("amount", amount);
             case Operation.ReleaseHold(HoldId hold) -> type("release-hold").put("hold", hold.toString());
+            case Operation.Clear(long house, List<NetPosition> positions) -> {
+                ObjectNode json = type("clear").put("house", house);
+                ArrayNode list = json.putArray("positions");
+                for (NetPosition position : positions) {
+                    ObjectNode item =
+                            list.addObject().put("account", position.account()).put("amount", position.amount());
+                    position.hold().ifPresent(hold -> item.put("hold", hold.toString()));
+                }
+                yield json;
+            }
             case Operation.SetRestricted(AssetId asset, boolean restricted) ->
                 type("set-restricted").put("asset", asset.toString()).put("restricted", restricted);
             case Operation.SetMemberConsent(AssetId asset, int member, Consent consent) ->

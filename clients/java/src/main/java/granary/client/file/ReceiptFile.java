@@ -82,6 +82,7 @@ public record ReceiptFile(Transaction transaction, OutcomeProof proof) implement
                 .put("id", transaction.key().id().toString())
                 .put("origin", transaction.key().origin())
                 .put("outcome", outcome().toString());
+        json.setAll(RefusalFields.of(proof, transaction.body().operations()));
         caution().ifPresent(words -> json.put("caution", words));
         json.put("height", receipt.height())
                 .put("position", receipt.position())

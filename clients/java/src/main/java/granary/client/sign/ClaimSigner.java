@@ -96,7 +96,7 @@ public final class ClaimSigner {
     /** A transaction always has room for a signature of its own, but may have none for the path to a shared one. */
     private Transaction authorised(Transaction transaction, Authorisation shared) {
         int pathBytes = Authorisation.encodedBytes(shared.index(), shared.bodies()) - Authorisation.encodedBytes(0, 1);
-        if (transaction.bytes().length() + pathBytes <= Transaction.MAX_BYTES) {
+        if (transaction.bytes().length() + pathBytes <= transaction.body().maxSignedBytes()) {
             return transaction.withClaimAuthorisation(shared);
         }
         signaturesMade.increment();

@@ -67,7 +67,7 @@ public final class SigningQueue {
         if (!names(body, signers)) {
             throw new IllegalArgumentException("these are not the signers that the body names");
         }
-        int limit = paddedBytes == 0 ? Transaction.MAX_BYTES : paddedBytes;
+        int limit = paddedBytes == 0 ? body.maxSignedBytes() : paddedBytes;
         int spareBytes = limit
                 - new LayoutWriter(USUAL_BODY_BYTES).put(body).length()
                 - signers.size() * Authorisation.encodedBytes(0, 1);

@@ -15,6 +15,19 @@ public final class Amounts {
 
     /** Accepts only digits and one point, since a comma is a decimal mark in some countries and not in others. */
     public static long parse(String text, int scale) {
+        long minorUnits = parseUnsigned(text, scale);
+        if (minorUnits == 0) {
+            throw Reason.BAD_AMOUNT.because("an amount must be above 0");
+        }
+        return minorUnits;
+    }
+
+    /** Reads a net position, which may be zero or have a minus sign. */
+    public static long parseSigned(String text, int scale) {
+        return text.startsWith("-") ? -parseUnsigned(text.substring(1), scale) : parseUnsigned(text, scale);
+    }
+
+    private static long parseUnsigned(String text, int scale) {
         if (!DECIMAL.matcher(text).matches()) {
             if (OVERLONG.matcher(text).matches()) {
                 throw tooLarge(SafeText.quoted(text), scale);
@@ -27,9 +40,6 @@ public final class Amounts {
                     .formatted(text, amount.scale(), amount.scale() == 1 ? "" : "s", scale == 0 ? "none" : scale));
         }
         BigInteger minorUnits = amount.setScale(scale).unscaledValue();
-        if (minorUnits.signum() == 0) {
-            throw Reason.BAD_AMOUNT.because("an amount must be above 0");
-        }
         if (minorUnits.bitLength() >= Long.SIZE) {
             throw tooLarge(text, scale);
         }

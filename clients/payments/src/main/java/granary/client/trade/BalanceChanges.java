@@ -3,6 +3,7 @@ package granary.client.trade;
 import granary.protocol.transaction.AssetId;
 import granary.protocol.transaction.Consent;
 import granary.protocol.transaction.HoldId;
+import granary.protocol.transaction.NetPosition;
 import granary.protocol.transaction.Operation;
 import java.math.BigInteger;
 import java.util.ArrayList;
@@ -85,6 +86,12 @@ final class BalanceChanges {
                 Operation.PlaceHold terms = referenced.terms(id);
                 move(terms.from(), Flow.GETS_BACK, terms.to(), Flow.IS_NO_LONGER_PROMISED, terms.amount());
                 note(terms.releaser(), "is the releaser of a hold that ends");
+            }
+            case Operation.Clear(long house, List<NetPosition> positions) -> {
+                BigInteger paid = positions.stream()
+                        .map(position -> BigInteger.valueOf(Math.max(0, position.amount())))
+                        .reduce(BigInteger.ZERO, BigInteger::add);
+                note(house, "is the house that passes %s from debtors to creditors".formatted(amount(paid, house)));
             }
             case Operation.IssuerControl control -> noteIssuer(control.asset(), decision(control));
         }

@@ -49,7 +49,7 @@ public final class Draft {
         requireActive(body, known);
         bodies = BodySeries.from(body, known.genesis().timing());
         int signedBytes = body.encode().length + body.signers().size() * Authorisation.encodedBytes(0, bodies.size());
-        if (signedBytes > Transaction.MAX_BYTES) {
+        if (signedBytes > body.maxSignedBytes()) {
             throw tooLarge();
         }
         this.body = body;
@@ -344,6 +344,7 @@ public final class Draft {
     }
 
     private static TradeException tooLarge() {
-        return Reason.TOO_LARGE.because("signed, it would have more than " + Transaction.MAX_BYTES + " bytes");
+        return Reason.TOO_LARGE.because(
+                "signed, it would have more than " + Transaction.MAX_BYTES + " bytes, apart from any positions");
     }
 }

@@ -8,12 +8,13 @@ import granary.protocol.transaction.Goods;
 import granary.protocol.transaction.HoldId;
 import granary.protocol.transaction.IssuerPowers;
 import granary.protocol.transaction.Keyring;
+import granary.protocol.transaction.NetPosition;
 import granary.protocol.transaction.Operation;
 import java.time.Instant;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Describes an operation in one sentence that includes every one of its fields. */
+/** Describes an operation in words that include every one of its fields. Only a clearing takes more than one line. */
 public final class OperationDescriptions {
     /** This instance has no proofs, and so gives amounts only in minor units. */
     public static final OperationDescriptions BARE = new OperationDescriptions(null);
@@ -56,6 +57,7 @@ public final class OperationDescriptions {
             case Operation.PlaceHold terms -> hold(terms);
             case Operation.PostHold(HoldId id, long amount) -> post(id, amount);
             case Operation.ReleaseHold(HoldId id) -> release(id);
+            case Operation.Clear clear -> clearing(clear);
             case Operation.SetRestricted(AssetId id, boolean restricted) ->
                 restricted
                         ? "Require the issuer's consent to other members' new accounts in %s.".formatted(id)
@@ -137,6 +139,20 @@ public final class OperationDescriptions {
         Operation.PlaceHold terms = referenced.terms(id);
         return "Release to %s what is left of the %s held for %s in hold %s."
                 .formatted(account(terms.from()), amount(terms.amount(), terms.from()), account(terms.to()), id);
+    }
+
+    private String clearing(Operation.Clear clear) {
+        var words = new StringBuilder(
+                "Clear these positions through %s. Each hold ends, and gives back what it has not paid."
+                        .formatted(account(clear.house())));
+        for (NetPosition position : clear.positions()) {
+            String amount = amount(position.amount(), clear.house());
+            words.append("\n     Account ").append(position.account());
+            words.append(position.amount() < 0 ? " pays " + amount.substring(1) : " gets " + amount);
+            position.hold().ifPresent(hold -> words.append(", with hold ").append(hold));
+            words.append('.');
+        }
+        return words.toString();
     }
 
     private String member(int number) {

@@ -12,12 +12,14 @@ import granary.protocol.transaction.Goods;
 import granary.protocol.transaction.HoldId;
 import granary.protocol.transaction.IssuerPowers;
 import granary.protocol.transaction.Keyring;
+import granary.protocol.transaction.NetPosition;
 import granary.protocol.transaction.Operation;
 import granary.protocol.transaction.TransactionBody;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
@@ -105,6 +107,7 @@ public final class OperationJson {
                 new Operation.PostHold(
                         hold(in), amount(in, referenced.terms(hold(in)).from()));
             case "release-hold" -> new Operation.ReleaseHold(hold(in));
+            case "clear" -> clearing(in);
             case "set-restricted" -> new Operation.SetRestricted(asset(in), in.flag("restricted"));
             case "set-member-consent" -> new Operation.SetMemberConsent(asset(in), in.small("member"), consent(in));
             case "set-account-consent" ->
@@ -115,7 +118,7 @@ public final class OperationJson {
                 throw Reason.MALFORMED.because(
                         SafeText.quoted(type) + " is not a type of operation. Those are transfer, return,"
                                 + " define-asset, issue, redeem, open-account, set-status, rekey, place-hold, post-hold,"
-                                + " release-hold, set-restricted, set-member-consent, set-account-consent and set-issuer-freeze");
+                                + " release-hold, clear, set-restricted, set-member-consent, set-account-consent and set-issuer-freeze");
         };
     }
 
@@ -142,6 +145,30 @@ public final class OperationJson {
                             .formatted(back.to()));
         }
         return back;
+    }
+
+    private Operation clearing(StrictJsonObject in) {
+        long house = in.account("house");
+        referenced.requireHolds(house, asset(in));
+        int scale = referenced.scale(asset(in));
+        if (in.get("positions").size() > NetPosition.MAX_IN_TRANSACTION) {
+            throw Reason.TOO_LARGE.because("a transaction has at most 1,000 positions");
+        }
+        var positions = new ArrayList<NetPosition>();
+        for (JsonNode item : in.list("positions")) {
+            try {
+                var fields = new StrictJsonObject(item);
+                var position = new NetPosition(
+                        fields.account("account"),
+                        Amounts.parseSigned(fields.text("amount"), scale),
+                        fields.has("hold") ? Optional.of(hold(fields)) : Optional.empty());
+                fields.requireAllRead();
+                positions.add(position);
+            } catch (TradeException e) {
+                throw e.in("position " + (positions.size() + 1));
+            }
+        }
+        return new Operation.Clear(house, positions);
     }
 
     private long amount(StrictJsonObject in, long account) {
@@ -231,6 +258,14 @@ public final class OperationJson {
             case Operation.PlaceHold terms -> withAmount(out, terms.amount(), terms.from());
             case Operation.PostHold(HoldId hold, long amount) ->
                 withAmount(out, amount, referenced.terms(hold).from());
+            case Operation.Clear(long house, List<NetPosition> positions) -> {
+                AssetId asset = referenced.account(house).asset();
+                for (int place = 0; place < positions.size(); place++) {
+                    ((ObjectNode) out.get("positions").get(place))
+                            .put("amount", Amounts.format(positions.get(place).amount(), referenced.scale(asset)));
+                }
+                yield out.put("asset", asset.toString());
+            }
             case Operation.DefineAsset _,
                     Operation.IssuerControl _,
                     Operation.OpenAccount _,

@@ -14,6 +14,8 @@ import granary.protocol.register.RegisterRecord;
 import granary.protocol.statement.EntryProof;
 import granary.protocol.transaction.AssetId;
 import granary.protocol.transaction.HoldId;
+import granary.protocol.transaction.Operation;
+import granary.protocol.transaction.StepAccounts;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Collections;
@@ -30,7 +32,7 @@ import java.util.function.Supplier;
  * Fetches and caches the verified records that one request needs, each with its Merkle proof. The first look-up of a
  * record blocks, and the record is never read again. This class is not thread-safe.
  */
-public final class ProofBundle {
+public final class ProofBundle implements StepAccounts.Records {
     /** A source of proofs. It must return only proofs that have been verified, and are for the key that was asked. */
     public interface Source {
         RecordProof record(RecordKey key);
@@ -179,6 +181,16 @@ public final class ProofBundle {
                 .record(Hold.class)
                 .orElseThrow(() -> Reason.UNKNOWN_HOLD.because(
                         "there is no hold " + id + ": it was never placed, or ended long ago"));
+    }
+
+    @Override
+    public Optional<Operation.PlaceHold> termsOf(HoldId hold) {
+        return proofOf(new RecordKey.OfHold(hold)).record(Hold.class).map(Hold::terms);
+    }
+
+    @Override
+    public Optional<Long> issuerOf(AssetId asset) {
+        return proofOf(new RecordKey.OfAsset(asset)).record(Asset.class).map(Asset::issuer);
     }
 
     /** Returns the entry with that number, if it is this account's. */

@@ -10,6 +10,7 @@ import granary.protocol.transaction.AccountStatus;
 import granary.protocol.transaction.AssetId;
 import granary.protocol.transaction.Consent;
 import granary.protocol.transaction.HoldId;
+import granary.protocol.transaction.NetPosition;
 import granary.protocol.transaction.Operation;
 import granary.protocol.transaction.Origins;
 import granary.protocol.transaction.TransactionBody;
@@ -35,6 +36,8 @@ final class ReferencedRecords {
     private final Map<HoldId, Operation.PlaceHold> placed = new HashMap<>();
 
     private boolean usesOwnHold;
+    private boolean hasReturn;
+    private int positions;
 
     ReferencedRecords(ProofBundle proofBundle) {
         this.proofBundle = proofBundle;
@@ -68,14 +71,21 @@ final class ReferencedRecords {
             case Operation.SetStatus(long number, var _) ->
                 scale(account(number).asset());
             case Operation.Rekey(long number, var _) -> scale(account(number).asset());
-            case Operation.Return back -> requirePayment(back.from(), back.to(), back.amount());
+            case Operation.Return back -> {
+                requirePayment(back.from(), back.to(), back.amount());
+                hasReturn = true;
+            }
             case Operation.PlaceHold terms -> requireTerms(terms);
             case Operation.ReleaseHold(HoldId id) -> requireTerms(terms(id));
             case Operation.PostHold(HoldId id, long amount) -> {
                 requirePositive(amount);
                 requireTerms(terms(id));
             }
+            case Operation.Clear clear -> requireBalanced(clear);
             case Operation.IssuerControl control -> control(control);
+        }
+        if (hasReturn && positions > 0) {
+            throw Reason.TOO_LARGE.because("a transaction has clearings or returns, not both");
         }
     }
 
@@ -156,6 +166,27 @@ final class ReferencedRecords {
         requirePayment(terms.from(), terms.to(), terms.amount());
         account(terms.poster());
         account(terms.releaser());
+    }
+
+    /** The positions' accounts and holds need no proof, since none of them signs, and the ledger refuses any of another asset. */
+    private void requireBalanced(Operation.Clear clear) {
+        AssetId asset = account(clear.house()).asset();
+        int scale = scale(asset);
+        if (clear.imbalance().signum() != 0) {
+            throw Reason.BAD_AMOUNT.because("the positions at house %d add up to %s %s, and must add up to zero"
+                    .formatted(clear.house(), Amounts.format(clear.imbalance(), scale), asset));
+        }
+        positions += clear.positions().size();
+        if (positions > NetPosition.MAX_IN_TRANSACTION) {
+            throw Reason.TOO_LARGE.because("a transaction has at most 1,000 positions");
+        }
+        for (NetPosition position : clear.positions()) {
+            if (position.amount() <= 0 && position.hold().isEmpty()) {
+                throw Reason.BAD_AMOUNT.because(
+                        "account %d is not paid, so its position needs a hold".formatted(position.account()));
+            }
+            usesOwnHold |= position.hold().filter(placed::containsKey).isPresent();
+        }
     }
 
     private void define(Operation.DefineAsset definition) {

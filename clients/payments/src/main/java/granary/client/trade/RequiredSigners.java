@@ -106,6 +106,7 @@ final class RequiredSigners {
             case Operation.PostHold(HoldId id, var _) ->
                 List.of(account(referenced.terms(id).poster()));
             case Operation.ReleaseHold(HoldId id) -> releasing(referenced.terms(id));
+            case Operation.Clear clear -> List.of(account(clear.house()));
             case Operation.IssuerControl control -> List.of(issuer(control.asset()));
         };
     }

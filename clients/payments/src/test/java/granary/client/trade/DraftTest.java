@@ -166,10 +166,11 @@ class DraftTest {
     void theWordsLeaveNothingOut() {
         DraftSummary words = DraftSummary.of(Market.draft(OperationJsonTest.EVERY_KIND, ""), Set.of(key("farmer")));
 
-        assertThat(words.operations()).hasSize(11).doesNotHaveDuplicates();
+        assertThat(words.operations()).hasSize(12).doesNotHaveDuplicates();
         assertThat(words.text())
                 .contains(words.operations())
                 .contains("7.5 CORN@0", "corn, grade 2, crop of 2027, in tonnes", "expires after 2027-09-30T17:00:00Z")
+                .contains("Account 1001 pays 1.50 USD@0, with hold " + Market.LIEN, "Account 77 gets 1.50 USD@0.")
                 .contains("under the key " + key("thief"));
         assertThat(words.changes().subList(0, 2))
                 .containsExactly(

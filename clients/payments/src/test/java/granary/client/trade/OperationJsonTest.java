@@ -25,6 +25,7 @@ class OperationJsonTest {
             {'type':'rekey','account':1001,'keys':['%2$s']},
             {'type':'place-hold','from':1001,'to':1002,'amount':'3','asset':'USD@0','poster':1000,'releaser':1004,'expires':'2027-09-30T17:00:00Z'},
             {'type':'post-hold','hold':'%3$s','amount':'2','asset':'WHEAT@0'},
+            {'type':'clear','house':1002,'asset':'USD@0','positions':[{'account':1001,'amount':'-1.5','hold':'%3$s'},{'account':77,'amount':'1.5'}]},
             {'type':'release-hold','hold':'%3$s'}""".formatted(Market.key("ann"), Market.key("thief"), Market.LIEN);
 
     @Test

@@ -164,16 +164,17 @@ public final class BlockExecution {
         if (idStatus instanceof IdStatus.Ran) {
             return;
         }
+        var context = new TransactionContext(state, transaction, position, header.timeMillis());
         Outcome outcome = claim == null
-                ? run(transaction, idStatus)
-                : claims.run(transaction, claim, position, () -> run(transaction, idStatus));
-        var result = new Result(key, outcome);
+                ? run(transaction, idStatus, context)
+                : claims.run(transaction, claim, position, () -> run(transaction, idStatus, context));
+        var result = new Result(key, outcome, context.refusedStep());
         window.add(result, new ResultLocation(header.height(), position++));
         result.write(results);
     }
 
     /** The key is checked before the id, so that a stranger learns and changes nothing by naming somebody's id. */
-    private Outcome run(VerifiedTransaction transaction, IdStatus idStatus) {
+    private Outcome run(VerifiedTransaction transaction, IdStatus idStatus, TransactionContext context) {
         Outcome origin = validateOrigin(transaction);
         if (origin != Outcome.SETTLED) {
             return origin;
@@ -181,7 +182,6 @@ public final class BlockExecution {
         if (idStatus instanceof IdStatus.IdUsed) {
             return Outcome.CONFLICT;
         }
-        var context = new TransactionContext(state, transaction, position, header.timeMillis());
         Ticket ticket = transaction.ticket();
         return ticket == null
                 ? context.run()

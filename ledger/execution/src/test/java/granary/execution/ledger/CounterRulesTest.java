@@ -184,7 +184,8 @@ class CounterRulesTest {
                 .toList();
         var moment = new ModelBlockTime(header.height(), timeMillis);
         assertThat(IntStream.range(0, transactions.length)
-                        .mapToObj(place -> model.run(transactions[place].body(), moment, place)))
+                        .mapToObj(place -> model.run(transactions[place].body(), moment, place)
+                                .outcome()))
                 .containsExactlyElementsOf(outcomes);
         assertThat(ledger.register().records()).containsExactlyInAnyOrderElementsOf(records.all(header.height()));
         return outcomes;

@@ -18,6 +18,7 @@ import granary.protocol.state.Outcome;
 import granary.protocol.transaction.Operation.ReleaseHold;
 import granary.protocol.transaction.Operation.Transfer;
 import granary.protocol.transaction.Transaction;
+import granary.testbed.sim.check.ReferenceExecution;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
@@ -42,6 +43,18 @@ class TradePropertiesTest {
 
             assertThat(spared.runAt(header.timeMillis(), settled)).allMatch(Outcome.SETTLED::equals);
             assertThat(withoutHeads(spared)).isEqualTo(withoutHeads(market));
+        });
+    }
+
+    /** The attestation covers each refusal's step and account too. */
+    @Property(tries = 40)
+    void theSecondModelAgrees(@ForAll long seed) {
+        var market = new Market();
+        var model = new ReferenceExecution(market.fixture.genesis, market.fixture.opening);
+        model.run(market.ledger().head().header(), List.of());
+        trade(market, seed, (header, transactions) -> {
+            model.run(header, transactions);
+            assertThat(market.ledger().head().attestation()).isEqualTo(model.attestationOf(header));
         });
     }
 
@@ -134,6 +147,9 @@ class TradePropertiesTest {
     /** Now and then half a day passes, so that holds expire. */
     private static void trade(Market market, long seed, BiConsumer<BlockHeader, List<Transaction>> afterEachBlock) {
         var traders = new Traders(market.fixture, seed);
+        Transaction founding = traders.founding(market.now());
+        market.run(founding);
+        afterEachBlock.accept(market.ledger().head().header(), List.of(founding));
         for (int block = 1; block <= 60; block++) {
             long nowMillis = market.now() + (block % 12 == 0 ? 43_200_000 : 3);
             List<Transaction> transactions =

@@ -30,6 +30,7 @@ import granary.protocol.transaction.Goods;
 import granary.protocol.transaction.HoldId;
 import granary.protocol.transaction.IssuerPowers;
 import granary.protocol.transaction.Keyring;
+import granary.protocol.transaction.NetPosition;
 import granary.protocol.transaction.Operation;
 import granary.protocol.transaction.Operation.DefineAsset;
 import granary.protocol.transaction.Operation.Issue;
@@ -53,6 +54,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -137,8 +139,25 @@ final class TradeStory {
                         new Operation.SetAccountConsent(EUROS, 9, Consent.WITHDRAWN),
                         new Operation.SetIssuerFreeze(EUROS, 9, true)),
                 sign(0, List.of("account:0"), new Operation.SetMemberConsent(EUROS, 1, Consent.GIVEN)));
+        var cover = new PlaceHold(2, 0, 100, 0, 0, PlaceHold.NEVER);
+        Transaction covering = sign(2, List.of("account:2"), cover);
+        Optional<HoldId> hold = Optional.of(HoldId.of(covering.key(), 0));
+        run(
+                covering,
+                clearing(101, hold),
+                clearing(70, hold),
+                sign(
+                        Origins.ofMember(0),
+                        List.of("member:0"),
+                        new SetStatus(4, AccountStatus.OPEN),
+                        new ReleaseHold(lien)));
         Seal earlier = seal(ledger.head());
         run(sign(3, List.of("account:3"), Fixture.returnOf(blocks, 4, 1, 2, earlier.executors(), genesis)));
+    }
+
+    private Transaction clearing(long amount, Optional<HoldId> hold) {
+        var positions = List.of(new NetPosition(3, amount, Optional.empty()), new NetPosition(2, -amount, hold));
+        return sign(0, List.of("account:0"), new Operation.Clear(0, positions));
     }
 
     Receipt receipt(int height, int position) {

@@ -74,6 +74,13 @@ class TradeVectorsTest {
         if (version >= 3) {
             addForgedWitness();
             addConsents();
+            add("receipt", "short-in-step-0-party-2", story.receipt(6, 1));
+            add("receipt", "hold-spent-in-step-1-party-0", story.receipt(6, 3));
+            add(
+                    "operation",
+                    "clearing-of-nothing",
+                    MALFORMED,
+                    out -> out.u8(18).i64(0).u16(0));
         }
     }
 
@@ -112,7 +119,13 @@ class TradeVectorsTest {
                         .map(Result::outcome)
                         .filter(outcome -> outcome != Outcome.SETTLED))
                 .isEqualTo(
-                        isThird ? List.of(Outcome.WRONG_ASSET, Outcome.NOT_PERMITTED) : List.of(Outcome.WRONG_ASSET));
+                        isThird
+                                ? List.of(
+                                        Outcome.WRONG_ASSET,
+                                        Outcome.NOT_PERMITTED,
+                                        Outcome.INSUFFICIENT_FUNDS,
+                                        Outcome.HOLD_SPENT)
+                                : List.of(Outcome.WRONG_ASSET));
         assertThat(story.transactions.stream()
                         .flatMap(each -> each.body().operations().stream())
                         .map(Object::getClass)

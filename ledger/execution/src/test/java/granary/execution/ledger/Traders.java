@@ -6,6 +6,7 @@ import granary.protocol.transaction.AssetId;
 import granary.protocol.transaction.Consent;
 import granary.protocol.transaction.HoldId;
 import granary.protocol.transaction.IssuerPowers;
+import granary.protocol.transaction.NetPosition;
 import granary.protocol.transaction.Operation;
 import granary.protocol.transaction.Operation.DefineAsset;
 import granary.protocol.transaction.Operation.Issue;
@@ -20,7 +21,10 @@ import granary.protocol.transaction.Origins;
 import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionId;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
@@ -37,11 +41,25 @@ final class Traders {
     private final Fixture fixture;
     private final RandomGenerator random;
     private final List<HoldId> holds = new ArrayList<>();
+    private final Map<HoldId, Entry> placings = new HashMap<>();
 
     Traders(Fixture fixture, long seed) {
         this.fixture = fixture;
         random = new SplittableRandom(seed);
         holds.add(new HoldId(0, fixture.idAt(0), 0));
+    }
+
+    /** Chance alone seldom makes an asset that has both powers and holders. */
+    Transaction founding(long nowMillis) {
+        return fixture.transaction(
+                TransactionId.at(nowMillis, random),
+                1,
+                List.of(1L, Market.BANK),
+                List.of(
+                        new DefineAsset(Market.CASH, Market.GOODS, 1, IssuerPowers.CONSENT_AND_FREEZE),
+                        Market.open(7, Market.CASH),
+                        Market.open(9, Market.CASH),
+                        new Issue(Market.CASH, 7, 1000)));
     }
 
     /** Nearly everybody signs. */
@@ -58,13 +76,14 @@ final class Traders {
     }
 
     void learnFrom(List<Entry> entries) {
-        entries.stream()
-                .filter(entry -> entry.kind() == Entry.Kind.HOLD)
-                .forEach(entry -> holds.add(HoldId.of(entry.transaction(), entry.step())));
+        entries.stream().filter(entry -> entry.kind() == Entry.Kind.HOLD).forEach(entry -> {
+            holds.add(HoldId.of(entry.transaction(), entry.step()));
+            placings.put(holds.getLast(), entry);
+        });
     }
 
     private Operation operation(long nowMillis) {
-        return switch (random.nextInt(18)) {
+        return switch (random.nextInt(21)) {
             case 0 ->
                 new DefineAsset(
                         pick(ASSETS),
@@ -90,8 +109,25 @@ final class Traders {
             case 10, 11 -> new PostHold(hold(), amount());
             case 12 -> new ReleaseHold(hold());
             case 13, 14 -> decision(pick(ASSETS));
+            case 18 -> {
+                long house = random.nextInt(2);
+                yield new PlaceHold(account(), house, amount(), house, house, PlaceHold.NEVER);
+            }
+            case 19, 20 -> clearing();
             default -> new Transfer(account(), account(), amount());
         };
+    }
+
+    private Operation clearing() {
+        HoldId hold = hold();
+        Entry placed = placings.get(hold);
+        long debtor = placed == null || random.nextInt(10) == 0 ? account() : placed.account();
+        long amount = amount();
+        var debt = new NetPosition(debtor, -amount, Optional.of(hold));
+        var credit = new NetPosition(account(), random.nextInt(10) == 0 ? amount() : amount, Optional.empty());
+        return new Operation.Clear(
+                placed == null ? account() : placed.counterparty(),
+                random.nextBoolean() ? List.of(debt, credit) : List.of(credit, debt));
     }
 
     private Operation decision(AssetId asset) {

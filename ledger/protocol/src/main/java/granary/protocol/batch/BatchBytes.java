@@ -29,7 +29,7 @@ public final class BatchBytes {
     }
 
     /**
-     * What a transaction adds to a batch's work. One unit pays for running an operation, checking a signer's signature and
+     * What a transaction adds to a batch's work. One unit pays for running an operation or settling a position, checking a signer's signature and
      * remembering a payment key and a charge, or looking up a ticket's party. A claim's own signature is free, or every payment with a key would weigh two.
      */
     public static int workOf(Transaction transaction) {
@@ -39,8 +39,8 @@ public final class BatchBytes {
         int named = claim != null
                 ? Math.max(claim.keys().size(), claim.charges().size())
                 : ticket != null ? ticket.parties().size() : 0;
-        int work = Math.max(
-                named, Math.max(body.operations().size(), body.signers().size()));
+        int steps = Math.max(body.operations().size(), TransactionBody.positionsIn(body.operations()));
+        int work = Math.max(named, Math.max(steps, body.signers().size()));
         for (int step = 0; step < body.operations().size(); step++) {
             if (body.operations().get(step) instanceof Operation.Return back) {
                 work += WORK_OF_PATHS + back.evidence().witnesses().size();

@@ -24,7 +24,7 @@ import java.util.Optional;
  * @param sequence its place among all the entries of the account's member, from 0
  * @param position of the transaction's result in the block, or {@link #NO_POSITION} when a hold expired
  * @param step which of the transaction's operations made it. An expiry names the operation that placed the hold
- * @param counterparty the other account of a transfer or hold, the issuer's for what the issuer did, or {@link #NOBODY}
+ * @param counterparty the other account of a transfer or hold, the house of a clearing, the issuer's for what the issuer did, or {@link #NOBODY}
  * @param amount the change in what the account can spend, which is then {@code balance}
  * @param heldAmount the change in what is held, which is then {@code held}
  * @param reference that of the transaction, in a return after the payment's name. An expiry has none, because no transaction runs to make it
@@ -72,7 +72,8 @@ public record Entry(
         ISSUER_THAW(13),
         CONSENT_WITHDRAWN(14),
         CONSENT_GIVEN(15),
-        RETURN(16);
+        RETURN(16),
+        CLEARING(17);
 
         private static final List<Kind> BY_CODE = List.of(values());
 

@@ -66,7 +66,11 @@ public enum Outcome {
     /** The payment's returns would add up to more than was paid. */
     OVER_RETURNED(31, true),
     /** The register may have forgotten what was returned of a payment as old as this. */
-    PAYMENT_TOO_OLD(32, true);
+    PAYMENT_TOO_OLD(32, true),
+    /** A clearing's positions do not add up to zero. */
+    UNBALANCED(33, true),
+    /** A position's hold is not on its account, or does not have the house as its payee, poster and releaser. */
+    WRONG_HOLD(34, true);
 
     private static final @Nullable Outcome[] BY_CODE = new Outcome[1 << Byte.SIZE];
 

@@ -17,6 +17,11 @@ public record OutcomeProof(Receipt receipt, Optional<CommitteeSignatures> displa
         return displacement.isEmpty();
     }
 
+    /** Says which step refused the transaction. That is empty if none did, and for a result of version 2. */
+    public Optional<RefusedStep> refusedStep() {
+        return isOwn() ? Optional.ofNullable(receipt.proven().result().refusedStep()) : Optional.empty();
+    }
+
     public Outcome outcome() {
         return isOwn() ? receipt.outcome() : Outcome.CONFLICT;
     }

@@ -5,6 +5,8 @@ import granary.protocol.codec.LayoutReader;
 import granary.protocol.codec.LayoutWriter;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.genesis.ProtocolVersions;
+import java.math.BigInteger;
+import java.util.List;
 
 /** One step of a transaction. Any numbers are well formed here: a bad amount or account is refused, with a receipt. */
 public sealed interface Operation extends Encodable {
@@ -26,6 +28,7 @@ public sealed interface Operation extends Encodable {
             case SetIssuerFreeze.TAG -> new SetIssuerFreeze(AssetId.read(in), in.i64(), in.flag());
             case Return.TAG ->
                 new Return(in.i64(), in.i64(), in.i64(), PaymentId.read(in), in.i64(), PaymentEvidence.read(in));
+            case Clear.TAG -> new Clear(in.i64(), in.each(in.u16(), NetPosition::read));
             default -> throw new MalformedException("unknown operation");
         };
     }
@@ -164,6 +167,11 @@ public sealed interface Operation extends Encodable {
 
         private static final int TAG = 8;
 
+        /** Whether that account may use the hold in a clearing. Nobody else can then end it before it expires. */
+        public boolean isCoverFor(long house) {
+            return to == house && poster == house && releaser == house;
+        }
+
         @Override
         public void write(LayoutWriter out) {
             out.u8(TAG).i64(from).i64(to).i64(amount).i64(poster).i64(releaser).i64(expiresMillis);
@@ -187,6 +195,39 @@ public sealed interface Operation extends Encodable {
         @Override
         public void write(LayoutWriter out) {
             out.u8(TAG).put(hold);
+        }
+    }
+
+    /**
+     * Settles net positions in one asset, from what the debtors have set aside for the house. The house signs.
+     *
+     * @param house an account in that asset, which is every position's counterparty. No money stays in it
+     */
+    record Clear(long house, List<NetPosition> positions) implements Operation {
+        private static final int TAG = 18;
+
+        public Clear {
+            positions = List.copyOf(positions);
+            MalformedException.require(
+                    !positions.isEmpty() && positions.size() <= NetPosition.MAX_IN_TRANSACTION,
+                    "a clearing has 1 to 1,000 positions");
+        }
+
+        /** The exact sum of the positions, which must be zero. */
+        public BigInteger imbalance() {
+            return positions.stream()
+                    .map(position -> BigInteger.valueOf(position.amount()))
+                    .reduce(BigInteger.ZERO, BigInteger::add);
+        }
+
+        @Override
+        public int version() {
+            return ProtocolVersions.THIRD;
+        }
+
+        @Override
+        public void write(LayoutWriter out) {
+            out.u8(TAG).i64(house).u16(positions.size()).each(positions);
         }
     }
 

@@ -18,7 +18,11 @@ import org.jspecify.annotations.Nullable;
  * signatures may not have been verified.
  */
 public final class Transaction {
+    /** The most bytes of a transaction without a clearing: see {@link TransactionBody#maxSignedBytes}. */
     public static final int MAX_BYTES = 8192;
+
+    private static final int MAX_CLEARING_BYTES = MAX_BYTES + NetPosition.MAX_IN_TRANSACTION * NetPosition.MAX_BYTES;
+    private static final String TOO_LARGE = "a transaction has at most 8192 bytes, and 42 more for each position";
 
     private static final int USUAL_BYTES = 512;
 
@@ -42,19 +46,20 @@ public final class Transaction {
 
         /** Whether a transaction is malformed is decided here, by its bytes alone. It keeps a reference to the whole array. */
         public Unhashed(byte[] array, int offset, int length) {
-            MalformedException.require(length <= MAX_BYTES, "a transaction has at most 8192 bytes");
+            MalformedException.require(length <= MAX_CLEARING_BYTES, TOO_LARGE);
             this.array = array;
             this.offset = offset;
             this.length = length;
             var in = new LayoutReader(array, offset, length);
             body = TransactionBody.read(in);
+            MalformedException.require(length <= body.maxSignedBytes(), TOO_LARGE);
             bodyLength = in.position() - offset;
             authorisations = readAuthorisations(in);
         }
 
         /** For an array that begins with this body's own encoding, which need not be parsed again. */
         private Unhashed(byte[] array, TransactionBody body, int bodyLength) {
-            MalformedException.require(array.length <= MAX_BYTES, "a transaction has at most 8192 bytes");
+            MalformedException.require(array.length <= body.maxSignedBytes(), TOO_LARGE);
             this.array = array;
             this.body = body;
             this.bodyLength = bodyLength;

@@ -56,6 +56,13 @@ public record TransactionBody(
                 "a note's origin is the member that claims");
         MalformedException.require(claim == null || ticket == null, "a transaction has a claim or a ticket, not both");
         References.require(reference);
+        int positions = positionsIn(operations);
+        MalformedException.require(
+                positions <= NetPosition.MAX_IN_TRANSACTION, "a transaction has at most 1,000 positions");
+        // Together they could be more work than any batch may hold.
+        MalformedException.require(
+                positions == 0 || operations.stream().noneMatch(Operation.Return.class::isInstance),
+                "a transaction has clearings or returns, not both");
         for (int step = 0; step < operations.size(); step++) {
             MalformedException.require(
                     !(operations.get(step) instanceof Operation.Return)
@@ -139,6 +146,22 @@ public record TransactionBody(
                 Bytes.wrap(in.raw(in.u16())),
                 claim,
                 ticket);
+    }
+
+    /** Counts the positions of all the clearings among these operations. */
+    public static int positionsIn(List<Operation> operations) {
+        int positions = 0;
+        for (int step = 0; step < operations.size(); step++) {
+            if (operations.get(step) instanceof Operation.Clear clear) {
+                positions += clear.positions().size();
+            }
+        }
+        return positions;
+    }
+
+    /** The most bytes that this body may have together with its signatures. */
+    public int maxSignedBytes() {
+        return Transaction.MAX_BYTES + positionsIn(operations) * NetPosition.MAX_BYTES;
     }
 
     /** Whether this body has a claim and nothing else. */

@@ -170,15 +170,12 @@ public final class BatchVerifier {
     }
 
     private Verdict<Transaction> parseOne(Bytes bytes) {
-        if (bytes.length() > Transaction.MAX_BYTES) {
-            return new Rejected<>(Fault.OVERSIZED);
-        }
         try {
             Transaction transaction = Transaction.parse(bytes);
             return Verified.unless(
                     transaction.body().version() <= epoch.version() ? null : Fault.INACTIVE_VERSION, transaction);
         } catch (MalformedException e) {
-            return new Rejected<>(Fault.MALFORMED);
+            return new Rejected<>(bytes.length() > Transaction.MAX_BYTES ? Fault.OVERSIZED : Fault.MALFORMED);
         }
     }
 

@@ -12,7 +12,7 @@ public enum Fault {
     UNKNOWN_SIGNER("a signer is not in the committee"),
     TOO_FEW_SIGNATURES("there are too few signatures"),
 
-    OVERSIZED("the transaction is larger than 8192 bytes"),
+    OVERSIZED("the transaction is larger than 8192 bytes, apart from any positions"),
     WRONG_NETWORK("the transaction is for another network"),
     INACTIVE_VERSION(
             "the transaction needs a version of the protocol that the ledger's members have not activated yet"),

@@ -39,7 +39,7 @@ record ModelHoldRules(ModelParameters charter, ModelTransaction attempt, ModelSi
         Hold hold = usable(post.hold());
         Operation.PlaceHold terms = hold.terms();
         Account payee = attempt.account(terms.to());
-        ModelRefusal.unless(consent.ofAccount(terms.poster()), Outcome.MISSING_SIGNER);
+        ModelRefusal.unless(consent.ofAccount(terms.poster()), Outcome.MISSING_SIGNER, terms.poster());
         ModelRefusal.unlessOpen(attempt.account(terms.poster()), payee);
         ModelIssuerRules.checkThawed(attempt.account(terms.from()), payee);
         ModelRefusal.unless(post.amount() <= hold.remaining(), Outcome.INSUFFICIENT_FUNDS);
@@ -60,9 +60,11 @@ record ModelHoldRules(ModelParameters charter, ModelTransaction attempt, ModelSi
         Operation.PlaceHold terms = hold.terms();
         if (consent.ofMember(attempt.account(terms.from()).member())) {
             ModelRefusal.unless(
-                    consent.ofAccount(terms.releaser()) || consent.ofAccount(terms.to()), Outcome.MISSING_SIGNER);
+                    consent.ofAccount(terms.releaser()) || consent.ofAccount(terms.to()),
+                    Outcome.MISSING_SIGNER,
+                    terms.releaser());
         } else {
-            ModelRefusal.unless(consent.ofAccount(terms.releaser()), Outcome.MISSING_SIGNER);
+            ModelRefusal.unless(consent.ofAccount(terms.releaser()), Outcome.MISSING_SIGNER, terms.releaser());
             ModelRefusal.unlessOpen(attempt.account(terms.releaser()));
         }
         giveBack(attempt, hold, Hold.State.RELEASED, Entry.Kind.RELEASE);
@@ -76,7 +78,7 @@ record ModelHoldRules(ModelParameters charter, ModelTransaction attempt, ModelSi
         attempt.enter(payer, kind, hold.terms().to(), hold.remaining(), -hold.remaining());
     }
 
-    private Hold usable(HoldId id) throws ModelRefusal {
+    Hold usable(HoldId id) throws ModelRefusal {
         var hold =
                 (Hold) attempt.find(new RecordKey.OfHold(id)).orElseThrow(() -> new ModelRefusal(Outcome.UNKNOWN_HOLD));
         ModelRefusal.unless(

@@ -17,7 +17,7 @@ import java.util.TreeMap;
 record ModelIssuerRules(ModelTransaction attempt, ModelSigners signed) {
     void control(Operation.IssuerControl control, int members) throws ModelRefusal {
         Asset asset = asset(control.asset());
-        ModelRefusal.unless(signed.ofAccount(asset.issuer()), Outcome.NOT_ISSUER);
+        ModelRefusal.unless(signed.ofAccount(asset.issuer()), Outcome.NOT_ISSUER, asset.issuer());
         ModelRefusal.unlessOpen(attempt.account(asset.issuer()));
         boolean declared = switch (control) {
             case Operation.SetRestricted _, Operation.SetMemberConsent _, Operation.SetAccountConsent _ ->
@@ -71,14 +71,16 @@ record ModelIssuerRules(ModelTransaction attempt, ModelSigners signed) {
 
     static void checkThawed(Account... accounts) throws ModelRefusal {
         for (Account account : accounts) {
-            ModelRefusal.unless(!account.issuerFlags().frozen(), Outcome.FROZEN_BY_ISSUER);
+            ModelRefusal.unless(!account.issuerFlags().frozen(), Outcome.FROZEN_BY_ISSUER, account.number());
         }
     }
 
     void checkConsent(Account payee) throws ModelRefusal {
-        ModelRefusal.unless(!payee.issuerFlags().consentWithdrawn(), Outcome.NO_CONSENT);
+        ModelRefusal.unless(!payee.issuerFlags().consentWithdrawn(), Outcome.NO_CONSENT, payee.number());
         ModelRefusal.unless(
-                asset(payee.asset()).consents().to(payee.member()) != Consent.WITHDRAWN, Outcome.NO_CONSENT);
+                asset(payee.asset()).consents().to(payee.member()) != Consent.WITHDRAWN,
+                Outcome.NO_CONSENT,
+                payee.number());
     }
 
     private Asset asset(AssetId id) throws ModelRefusal {

@@ -22,7 +22,7 @@ record ModelMoneyRules(ModelTransaction attempt, ModelSigners consent) {
         Account payer = attempt.account(from);
         Account payee = attempt.account(to);
         ModelRefusal.unless(from != to, Outcome.SAME_ACCOUNT);
-        ModelRefusal.unless(payer.asset().equals(payee.asset()), Outcome.WRONG_ASSET);
+        ModelRefusal.unless(payer.asset().equals(payee.asset()), Outcome.WRONG_ASSET, to);
         ModelRefusal.unless(consent.ofAccount(from), Outcome.MISSING_SIGNER);
         ModelRefusal.unlessOpen(payer, payee);
         ModelIssuerRules.checkThawed(payer, payee);
@@ -32,7 +32,8 @@ record ModelMoneyRules(ModelTransaction attempt, ModelSigners consent) {
     }
 
     static void checkRoom(Account payee, long amount) throws ModelRefusal {
-        ModelRefusal.unless(payee.balance() + payee.held() <= Long.MAX_VALUE - amount, Outcome.OVERFLOW);
+        ModelRefusal.unless(
+                payee.balance() + payee.held() <= Long.MAX_VALUE - amount, Outcome.OVERFLOW, payee.number());
     }
 
     void issue(Operation.Issue issue) throws ModelRefusal {
@@ -60,7 +61,7 @@ record ModelMoneyRules(ModelTransaction attempt, ModelSigners consent) {
         var asset = (Asset)
                 attempt.find(new RecordKey.OfAsset(id)).orElseThrow(() -> new ModelRefusal(Outcome.UNKNOWN_ASSET));
         ModelRefusal.unless(attempt.account(holder).asset().equals(id), Outcome.WRONG_ASSET);
-        ModelRefusal.unless(consent.ofAccount(asset.issuer()), Outcome.NOT_ISSUER);
+        ModelRefusal.unless(consent.ofAccount(asset.issuer()), Outcome.NOT_ISSUER, asset.issuer());
         return asset;
     }
 

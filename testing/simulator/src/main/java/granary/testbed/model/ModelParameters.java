@@ -3,20 +3,28 @@ package granary.testbed.model;
 import granary.protocol.crypto.PublicKey;
 import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.Member;
+import granary.protocol.genesis.ProtocolVersions;
 import granary.protocol.genesis.RecordLimits;
 import granary.protocol.genesis.Terms;
 import java.util.List;
 
 /** All that the rules need of a charter. */
 public record ModelParameters(
-        int founders, List<PublicKey> memberKeys, List<RecordLimits> limits, long idSkewMillis, long idWindowMillis) {
+        int version,
+        int founders,
+        List<PublicKey> memberKeys,
+        List<RecordLimits> limits,
+        long idSkewMillis,
+        long idWindowMillis) {
+    /** Takes the founders of a new ledger, which runs the newest version. */
     public ModelParameters(
             List<PublicKey> founderKeys, List<RecordLimits> limits, long idSkewMillis, long idWindowMillis) {
-        this(founderKeys.size(), founderKeys, limits, idSkewMillis, idWindowMillis);
+        this(ProtocolVersions.THIRD, founderKeys.size(), founderKeys, limits, idSkewMillis, idWindowMillis);
     }
 
     public static ModelParameters of(Epoch epoch) {
         return new ModelParameters(
+                epoch.version(),
                 epoch.genesis().members().size(),
                 epoch.members().stream().map(Member::clientKey).toList(),
                 epoch.capacity().limits(),
@@ -27,6 +35,7 @@ public record ModelParameters(
     /** Returns the parameters from a charter's opening block on. The timing is that of genesis for ever. */
     ModelParameters under(Terms terms) {
         return new ModelParameters(
+                terms.version(),
                 founders,
                 terms.members().stream().map(Member::clientKey).toList(),
                 terms.capacity().limits(),

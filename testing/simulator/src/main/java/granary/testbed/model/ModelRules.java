@@ -9,7 +9,10 @@ import granary.protocol.register.MemberBook;
 import granary.protocol.register.RecordKey;
 import granary.protocol.state.Entry;
 import granary.protocol.state.Outcome;
+import granary.protocol.state.RefusedStep;
+import granary.protocol.state.Result;
 import granary.protocol.transaction.Operation;
+import granary.protocol.transaction.StepAccounts;
 import granary.protocol.transaction.Ticket;
 import granary.protocol.transaction.TransactionBody;
 import granary.protocol.transaction.TransactionId;
@@ -104,7 +107,7 @@ public final class ModelRules {
     }
 
     /** For a body that is timely, and has had no result before. */
-    public Outcome run(TransactionBody body, ModelBlockTime moment, int position) {
+    public Result run(TransactionBody body, ModelBlockTime moment, int position) {
         Claim claim = body.claim();
         if (claim == null) {
             return runOperations(body, moment, position);
@@ -112,14 +115,14 @@ public final class ModelRules {
         try {
             claims.check(claim);
         } catch (ModelRefusal refusal) {
-            return refusal.outcome();
+            return new Result(new TransactionKey(body.origin(), body.id(), body.hash()), refusal.outcome());
         }
-        Outcome outcome = runOperations(body, moment, position);
-        claims.use(body, claim, outcome, moment, position);
-        return outcome;
+        Result result = runOperations(body, moment, position);
+        claims.use(body, claim, result.outcome(), moment, position);
+        return result;
     }
 
-    private Outcome runOperations(TransactionBody body, ModelBlockTime moment, int position) {
+    private Result runOperations(TransactionBody body, ModelBlockTime moment, int position) {
         var key = new TransactionKey(body.origin(), body.id(), body.hash());
         var consent = new ModelSigners(charter, records, body.signers());
         var attempt = new ModelTransaction(records, moment, position, key, body.reference());
@@ -136,15 +139,21 @@ public final class ModelRules {
                     ModelCounterRules.charge(claim.member(), charge, attempt, moment);
                 }
             }
-            for (int step = 0; step < body.operations().size(); step++) {
-                attempt.beginStep(step);
-                apply(body.operations().get(step), attempt, consent);
-            }
         } catch (ModelRefusal refusal) {
-            return refusal.outcome();
+            return new Result(key, refusal.outcome());
+        }
+        for (int step = 0; step < body.operations().size(); step++) {
+            Operation operation = body.operations().get(step);
+            attempt.beginStep(step);
+            try {
+                apply(operation, attempt, consent);
+            } catch (ModelRefusal refusal) {
+                var where = new RefusedStep(step, refusal.partyAmong(StepAccounts.all(operation, attempt)));
+                return new Result(key, refusal.outcome(), charter.version() >= 3 ? where : null);
+            }
         }
         attempt.commit();
-        return Outcome.SETTLED;
+        return new Result(key, Outcome.SETTLED);
     }
 
     private void checkOrigin(long origin, ModelSigners consent) throws ModelRefusal {
@@ -173,6 +182,7 @@ public final class ModelRules {
             case Operation.PlaceHold terms -> holds.place(terms);
             case Operation.PostHold post -> holds.post(post);
             case Operation.ReleaseHold release -> holds.release(release);
+            case Operation.Clear clear -> new ModelClearingRules(attempt, consent, holds).clear(clear);
             case Operation.IssuerControl control ->
                 new ModelIssuerRules(attempt, consent).control(control, charter.members());
         }

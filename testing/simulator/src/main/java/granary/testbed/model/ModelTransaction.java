@@ -1,13 +1,18 @@
 package granary.testbed.model;
 
 import granary.protocol.register.Account;
+import granary.protocol.register.Asset;
 import granary.protocol.register.Hold;
 import granary.protocol.register.MemberBook;
 import granary.protocol.register.RecordKey;
 import granary.protocol.register.RegisterRecord;
 import granary.protocol.state.Entry;
 import granary.protocol.state.Outcome;
+import granary.protocol.transaction.AssetId;
+import granary.protocol.transaction.HoldId;
+import granary.protocol.transaction.Operation;
 import granary.protocol.transaction.PaymentId;
+import granary.protocol.transaction.StepAccounts;
 import granary.protocol.transaction.TransactionKey;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -17,7 +22,7 @@ import java.util.Optional;
 import java.util.stream.Stream;
 
 /** What one transaction, or the expiry of one hold, would change. None of it counts until {@link #commit}. */
-final class ModelTransaction {
+final class ModelTransaction implements StepAccounts.Records {
     private final ModelState records;
     private final ModelBlockTime moment;
     private final int position;
@@ -64,8 +69,18 @@ final class ModelTransaction {
     }
 
     Account account(long number) throws ModelRefusal {
-        return (Account)
-                find(new RecordKey.OfAccount(number)).orElseThrow(() -> new ModelRefusal(Outcome.UNKNOWN_ACCOUNT));
+        return (Account) find(new RecordKey.OfAccount(number))
+                .orElseThrow(() -> new ModelRefusal(Outcome.UNKNOWN_ACCOUNT, number));
+    }
+
+    @Override
+    public Optional<Operation.PlaceHold> termsOf(HoldId hold) {
+        return find(new RecordKey.OfHold(hold)).map(record -> ((Hold) record).terms());
+    }
+
+    @Override
+    public Optional<Long> issuerOf(AssetId asset) {
+        return find(new RecordKey.OfAsset(asset)).map(record -> ((Asset) record).issuer());
     }
 
     MemberBook book(int member) {

@@ -28,7 +28,7 @@ public final class ModelVersions {
                     Operation.PlaceHold _,
                     Operation.PostHold _,
                     Operation.ReleaseHold _ -> true;
-            case Operation.Return _, Operation.IssuerControl _ -> false;
+            case Operation.Return _, Operation.Clear _, Operation.IssuerControl _ -> false;
         };
     }
 }

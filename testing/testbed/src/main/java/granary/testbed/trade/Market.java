@@ -18,6 +18,7 @@ import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /** The accounts, assets and holds that traders have named, and what was last heard of each. */
 public final class Market {
@@ -59,6 +60,12 @@ public final class Market {
                             List.of(new RecordKey.OfHold(HoldId.of(transaction.key(), step)), key(terms.from()));
                         case Operation.PostHold post -> List.of(new RecordKey.OfHold(post.hold()));
                         case Operation.ReleaseHold release -> List.of(new RecordKey.OfHold(release.hold()));
+                        case Operation.Clear clear ->
+                            clear.positions().stream()
+                                    .flatMap(position -> Stream.concat(
+                                            Stream.of(key(position.account())),
+                                            position.hold().map(RecordKey.OfHold::new).stream()))
+                                    .toList();
                         case Operation.SetAccountConsent set -> List.of(key(set.account()));
                         case Operation.SetIssuerFreeze set -> List.of(key(set.account()));
                         case Operation.IssuerControl control -> List.of(new RecordKey.OfAsset(control.asset()));

@@ -89,6 +89,7 @@ public final class TraderKeys {
                         .orElse(List.of());
             case Operation.ReleaseHold release ->
                 market.hold(release.hold()).map(hold -> toRelease(hold.terms())).orElse(List.of());
+            case Operation.Clear clear -> ofAccount(clear.house());
             case Operation.IssuerControl control -> ofIssuer(control.asset());
         };
     }

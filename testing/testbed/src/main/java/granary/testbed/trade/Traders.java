@@ -30,6 +30,7 @@ public final class Traders {
     private final PlausibleOperations deals;
     private final RandomOperations blunders;
     private final IssuerDecisions decisions;
+    private final Clearings clearings;
     private final IntSupplier version;
 
     /** The accounts that they open are numbered above {@code firstNumber}, and belong to the first {@code managers} members. They use only what the present version of the protocol has. */
@@ -48,6 +49,7 @@ public final class Traders {
         this.version = version;
         deals = new PlausibleOperations(genesis.members().size(), managers, market, keys, random, firstNumber);
         blunders = new RandomOperations(market, keys, deals, random);
+        clearings = new Clearings(market, random);
         decisions = new IssuerDecisions(genesis.members().size(), market, keys, deals, random);
     }
 
@@ -91,7 +93,7 @@ public final class Traders {
     }
 
     private List<Operation> operations(long nowMillis) {
-        return switch (random.nextInt(isThird() ? 28 : 25)) {
+        return switch (random.nextInt(isThird() ? 32 : 25)) {
             case 0 -> deals.newAsset(isThird());
             case 1 -> deals.newAccount();
             case 2, 3, 4, 5 -> deals.trade();
@@ -105,6 +107,8 @@ public final class Traders {
                 Stream.concat(deals.trade().stream(), Stream.of(blunders.draw(nowMillis)))
                         .toList();
             case 25, 26, 27 -> decisions.draw();
+            case 28 -> clearings.cover(nowMillis);
+            case 29, 30, 31 -> clearings.clear(nowMillis);
             default -> List.of(blunders.draw(nowMillis));
         };
     }

@@ -11,6 +11,7 @@ import granary.protocol.codec.MalformedException;
 import granary.protocol.transaction.AssetId;
 import granary.protocol.transaction.Operation;
 import granary.protocol.transaction.References;
+import granary.runtime.SetupException;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -18,10 +19,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.ToIntFunction;
+import java.util.stream.Collectors;
 
 /** Parses a CSV file of payments to its end, and notes every row that is wrong. */
-final class PaymentCsv {
+public final class PaymentCsv {
     private static final int MAX_MEMO_BYTES = 1000;
+    private static final int MOST_SHOWN = 20;
     private static final CsvTable TABLE = new CsvTable(
             List.of("from", "to", "amount", "asset"), List.of("reference", "memo"), List.of("amount"), 64, true);
 
@@ -43,6 +46,19 @@ final class PaymentCsv {
                     .forEach(mismatch -> problems.add(0, mismatch));
         }
         return List.copyOf(rows);
+    }
+
+    /** Returns all the rows, or refuses the file with its first mistakes. */
+    public static List<PaymentRow> readOrRefuse(Path file, ControlTotals totals, ToIntFunction<AssetId> scales) {
+        var problems = new FileProblems();
+        List<PaymentRow> rows = read(file, totals, scales, problems);
+        if (!problems.isEmpty()) {
+            throw new SetupException(problems.byLine().stream()
+                    .limit(MOST_SHOWN)
+                    .map(FileProblems.Problem::toString)
+                    .collect(Collectors.joining("\n  ", file + " cannot be used:\n  ", "")));
+        }
+        return rows;
     }
 
     private static PaymentRow row(CsvRow cells, ToIntFunction<AssetId> scales) {

@@ -5,7 +5,7 @@ import granary.client.trade.Amounts;
 import granary.protocol.transaction.AssetId;
 
 /** One row of a payment file: its line number, its payment, and the asset that it names. */
-record PaymentRow(long line, Payment payment, AssetId asset, int scale) {
+public record PaymentRow(long line, Payment payment, AssetId asset, int scale) {
     String amount() {
         return Amounts.format(payment.transfer().amount(), scale);
     }

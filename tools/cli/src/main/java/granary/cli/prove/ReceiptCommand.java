@@ -119,13 +119,15 @@ public final class ReceiptCommand extends BaseCommand implements Callable<Intege
     }
 
     private static String line(Entry entry, PaymentFile file) {
-        long change = entry.amount() != 0 ? entry.amount() : entry.heldAmount();
+        // A clearing may give back part of a hold as well, which is no payment.
+        boolean cleared = entry.kind() == Entry.Kind.CLEARING;
+        long change = cleared || entry.amount() == 0 ? entry.amount() + entry.heldAmount() : entry.amount();
         return "  %s%s %s%s: %s%s, at height %d, %s"
                 .formatted(
                         change > 0 ? "+" : "",
                         Amounts.grouped(change, file.scale()),
                         file.assetId(),
-                        entry.amount() == 0 && change != 0 ? " held" : "",
+                        !cleared && entry.amount() == 0 && change != 0 ? " held" : "",
                         entry.kind(),
                         counterparty(entry, change),
                         entry.height(),

@@ -5,6 +5,7 @@ import granary.client.file.FileKind;
 import granary.client.file.OperationFields;
 import granary.client.file.PaymentFile;
 import granary.client.file.ReceiptFile;
+import granary.client.file.RefusalFields;
 import granary.client.file.StatementFile;
 import granary.client.trade.OperationDescriptions;
 import granary.protocol.crypto.PublicKey;
@@ -18,6 +19,7 @@ import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import tools.jackson.databind.node.JsonNodeFactory;
+import tools.jackson.databind.node.ObjectNode;
 
 /** The {@code verify} command checks a receipt or a statement offline, against genesis alone. */
 @Command(name = "verify", description = "Check a receipt or a statement, with no network.")
@@ -55,6 +57,8 @@ public final class VerifyCommand extends BaseCommand implements Callable<Integer
         fields.put("body_hash", key.bodyHash().toString());
         fields.put("signers", signers);
         fields.put("outcome", file.outcome().toString());
+        ObjectNode place = RefusalFields.of(file.proof(), operations);
+        place.properties().forEach(field -> fields.put(field.getKey(), field.getValue()));
         file.caution().ifPresent(words -> fields.put("caution", words));
         fields.put("height", receipt.height());
         fields.put("position", receipt.position());
@@ -67,6 +71,7 @@ public final class VerifyCommand extends BaseCommand implements Callable<Integer
         String what = file.outcome().usesId() ? "Transaction" : "One body that names the id";
         lines.add("%s %s: %s%s height %d, position %d."
                 .formatted(what, key.id(), file.outcome(), where, receipt.height(), receipt.position()));
+        RefusalFields.inWords(place).ifPresent(lines::add);
         file.caution().ifPresent(words -> lines.add("CAUTION: " + words));
         operations.forEach(operation -> lines.add("  " + OperationDescriptions.BARE.of(operation)));
         lines.add("Origin %d, body hash %s.".formatted(key.origin(), key.bodyHash()));

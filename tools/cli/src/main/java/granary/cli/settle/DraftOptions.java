@@ -76,6 +76,10 @@ final class DraftOptions {
         return times.newId(genesis, nowMillis);
     }
 
+    long closesMillis(TransactionId id, Genesis genesis) {
+        return times.closesMillis(id, genesis);
+    }
+
     Draft draft(
             TransactionId id,
             List<Operation> operations,

@@ -59,11 +59,14 @@ record DraftReport(
                 json.put("id", answer.key().id().toString())
                         .put("height", answer.height())
                         .put("position", answer.position());
-                yield "final at height %d, position %d.%s"
+                Optional<String> place =
+                        RefusalPlace.lookUp(answer.proof(), draft.body().operations(), session, json);
+                yield "final at height %d, position %d.%s%s"
                         .formatted(
                                 answer.height(),
                                 answer.position(),
-                                outcome.isVoid() ? " It changed nothing: " + advice(answer.outcome()) : "");
+                                outcome.isVoid() ? " It changed nothing: " + advice(answer.outcome()) : "",
+                                place.map("\n"::concat).orElse(""));
             }
             case DraftOutcome.CalledOff(TransactionKey by, var _) -> {
                 json.put("cancelled_by", Long.toString(by.origin()));

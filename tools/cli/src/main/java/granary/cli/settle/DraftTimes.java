@@ -42,6 +42,11 @@ final class DraftTimes {
         return Draft.idClosingBy(genesis, nowMillis, deadlineMillis().orElse(Long.MAX_VALUE));
     }
 
+    /** The last ledger time at which the draft with the id that {@link #newId} gave can run. */
+    long closesMillis(TransactionId id, Genesis genesis) {
+        return deadlineMillis().orElse(id.closesMillis(genesis.timing()));
+    }
+
     Draft withDeadline(Draft draft) {
         return deadlineMillis().map(draft::until).orElse(draft);
     }

@@ -53,6 +53,10 @@ record OrderSubmitter(
                     .put("position", saved.position());
         }
 
+        if (answer instanceof Answer.Refused refused) {
+            RefusalPlace.lookUp(refused.proof(), order.transaction().body().operations(), session, json)
+                    .ifPresent(lines::add);
+        }
         if (answer instanceof Answer.Settled) {
             order.sentences().forEach(sentence -> lines.add("  " + sentence));
             nameWhatWasMade(order.transaction(), json, lines);

@@ -39,13 +39,16 @@ final class RefusalAdvice {
             case ALREADY_EXISTS -> "that account or asset exists already";
             case NOT_PERMITTED -> "that account cannot be this member's";
             case UNKNOWN_HOLD -> "that hold was never placed, or ended so long ago that it is no longer on file";
-            case HOLD_SPENT -> "the hold has been paid out in full, or released";
+            case HOLD_SPENT -> "the hold has been paid out in full, released or cleared";
             case UNPROVEN_PAYMENT ->
                 "it does not prove its payment. If a charter has been enacted since it was drafted, draft it again";
             case OVER_RETURNED ->
                 "the payment's returns would add up to more than was paid. The account's statement shows the earlier ones";
             case PAYMENT_TOO_OLD ->
                 "so many later payments have been returned that the ledger no longer knows how much of this one was. Check the statement, and pay it back with a transfer";
+            case UNBALANCED -> "a clearing's positions must add up to zero";
+            case WRONG_HOLD ->
+                "a position's hold must be on its account, with the house as its payee, poster and releaser";
             case TICKET_USED -> "the draft has run already, or was called off";
             case BAD_TICKET -> "by the ledger's clock the draft's deadline has passed, or is over a day ahead";
             case TICKETS_FULL ->

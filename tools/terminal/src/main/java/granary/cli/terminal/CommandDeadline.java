@@ -4,7 +4,7 @@ import java.time.Duration;
 
 /** One timeout for all the steps of a command. */
 public record CommandDeadline(long endNanos) {
-    static CommandDeadline after(Duration timeout) {
+    public static CommandDeadline after(Duration timeout) {
         return new CommandDeadline(System.nanoTime() + timeout.toNanos());
     }
 

@@ -88,6 +88,8 @@ function inWords(operation, ownHold) {
     }
     case 'post-hold':
       return ['Pay out ', sum(operation), ' of a ', holdLink(hold, 'hold')];
+    case 'clear':
+      return ['Clear these positions through ', account(operation.house), positionList(operation)];
     case 'set-restricted':
       return [operation.restricted ? 'Restrict ' : 'Lift the restriction on ', assetLink(asset)];
     case 'set-member-consent':
@@ -111,20 +113,37 @@ function inWords(operation, ownHold) {
   }
 }
 
+/** All of them are in the house's asset, so one look-up serves the list. */
+function positionList({ house, positions }) {
+  const unit = unitOf({ from: house });
+  return h(
+    'ul',
+    positions.map(({ account, amount: net, hold }) =>
+      h(
+        'li',
+        accountLink(account, `Account ${account}`),
+        net < 0n ? ' pays ' : ' gets ',
+        sum({ amount: net < 0n ? -net : net }, unit),
+        hold !== undefined && [', and its ', holdLink(hold, 'hold'), ' ends'],
+      ),
+    ),
+  );
+}
+
 /** In minor units, which is all that the transaction says, until the asset and its scale are proven. */
-function sum(operation) {
+function sum(operation, unit = unitOf(operation)) {
   const shown = h('strong', `${number(operation.amount)} minor units`);
-  inAsset(operation).then(
-    (words) => words && shown.replaceChildren(words),
+  unit.then(
+    (found) => found && shown.replaceChildren(`${amount(operation.amount, found.scale)} ${found.asset}`),
     () => shown.setAttribute('title', 'The asset could not be looked up'),
   );
   return shown;
 }
 
-async function inAsset(operation) {
+async function unitOf(operation) {
   const { client } = await ledger();
   const payer = operation.hold ? (await client.hold(operation.hold)).value?.terms.from : operation.from;
   const asset = operation.asset ?? (payer >= 0n ? (await client.account(payer)).value?.asset : undefined);
   const scale = asset && (await scaleOf(asset));
-  return scale === undefined ? undefined : `${amount(operation.amount, scale)} ${asset}`;
+  return scale === undefined ? undefined : { asset, scale };
 }

@@ -92,10 +92,14 @@ final class AccountRules {
     }
 
     /** A closed account is reported before a frozen one, so that nobody waits in vain for a thaw. */
-    static Outcome whyNotOpen(WorkingAccount... accounts) {
-        return Stream.of(accounts).anyMatch(account -> account.status() == AccountStatus.CLOSED)
-                ? Outcome.ACCOUNT_CLOSED
-                : Outcome.ACCOUNT_FROZEN;
+    static Outcome whyNotOpen(TransactionContext context, WorkingAccount... accounts) {
+        boolean anyClosed = Stream.of(accounts).anyMatch(account -> account.status() == AccountStatus.CLOSED);
+        AccountStatus worst = anyClosed ? AccountStatus.CLOSED : AccountStatus.FROZEN;
+        WorkingAccount first = Stream.of(accounts)
+                .filter(account -> account.status() == worst)
+                .findFirst()
+                .orElseThrow();
+        return context.blame(first.number(), anyClosed ? Outcome.ACCOUNT_CLOSED : Outcome.ACCOUNT_FROZEN);
     }
 
     private static Outcome close(WorkingAccount account, TransactionContext context) {

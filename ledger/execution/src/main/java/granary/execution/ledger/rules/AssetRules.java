@@ -29,7 +29,7 @@ final class AssetRules {
             return Outcome.MISSING_SIGNER;
         }
         if (!AccountRules.areOpen(issuer)) {
-            return AccountRules.whyNotOpen(issuer);
+            return AccountRules.whyNotOpen(context, issuer);
         }
         if (context.find(new RecordKey.OfAsset(define.asset())) != null) {
             return Outcome.ALREADY_EXISTS;
@@ -54,7 +54,7 @@ final class AssetRules {
         WorkingAccount issuer = context.account(asset.issuer());
         WorkingAccount payee = context.account(issue.to());
         if (!AccountRules.areOpen(issuer, payee)) {
-            return AccountRules.whyNotOpen(issuer, payee);
+            return AccountRules.whyNotOpen(context, issuer, payee);
         }
         outcome = IssuerRules.validatePayee(payee, context);
         if (outcome != Outcome.SETTLED) {
@@ -80,7 +80,7 @@ final class AssetRules {
             return Outcome.MISSING_SIGNER;
         }
         if (!AccountRules.areOpen(issuer, holder)) {
-            return AccountRules.whyNotOpen(issuer, holder);
+            return AccountRules.whyNotOpen(context, issuer, holder);
         }
         if (holder.terms().isFrozenByIssuer()) {
             return Outcome.FROZEN_BY_ISSUER;
@@ -108,7 +108,9 @@ final class AssetRules {
         if (!account.terms().decode().asset().equals(id)) {
             return Outcome.WRONG_ASSET;
         }
-        return context.isSignedFor(context.account(asset.issuer())) ? Outcome.SETTLED : Outcome.NOT_ISSUER;
+        return context.isSignedFor(context.account(asset.issuer()))
+                ? Outcome.SETTLED
+                : context.blame(asset.issuer(), Outcome.NOT_ISSUER);
     }
 
     static Asset asset(AssetId id, TransactionContext context) {

@@ -24,13 +24,15 @@ public final class HoldRules {
     private HoldRules() {}
 
     static Outcome place(PlaceHold terms, TransactionContext context) {
-        Outcome outcome =
-                TransferRules.validate(context.find(terms.from()), context.find(terms.to()), terms.amount(), context);
+        Outcome outcome = TransferRules.validate(
+                context.find(terms.from()), context.find(terms.to()), terms.to(), terms.amount(), context);
         if (outcome != Outcome.SETTLED) {
             return outcome;
         }
-        if (context.find(terms.poster()) == null || context.find(terms.releaser()) == null) {
-            return Outcome.UNKNOWN_ACCOUNT;
+        for (long agent : new long[] {terms.poster(), terms.releaser()}) {
+            if (context.find(agent) == null) {
+                return context.blame(agent, Outcome.UNKNOWN_ACCOUNT);
+            }
         }
         if (hasLapsed(terms, context.ledgerMillis())) {
             return Outcome.HOLD_EXPIRED;
@@ -57,23 +59,23 @@ public final class HoldRules {
             return Outcome.UNKNOWN_HOLD;
         }
         WorkingAccount poster = context.account(hold.terms().poster());
-        Outcome outcome = validateUse(hold, context.isSignedFor(poster), context);
+        Outcome outcome = validateUse(hold, poster, context.isSignedFor(poster), context);
         if (outcome != Outcome.SETTLED) {
             return outcome;
         }
         WorkingAccount payee = context.account(hold.terms().to());
         if (!AccountRules.areOpen(poster, payee)) {
-            return AccountRules.whyNotOpen(poster, payee);
+            return AccountRules.whyNotOpen(context, poster, payee);
         }
         WorkingAccount payer = context.account(hold.terms().from());
         if (payer.terms().isFrozenByIssuer() || payee.terms().isFrozenByIssuer()) {
-            return Outcome.FROZEN_BY_ISSUER;
+            return context.blame((payer.terms().isFrozenByIssuer() ? payer : payee).number(), Outcome.FROZEN_BY_ISSUER);
         }
         if (hold.remaining() < amount) {
             return Outcome.INSUFFICIENT_FUNDS;
         }
         if (!TransferRules.canReceive(payee, amount)) {
-            return Outcome.OVERFLOW;
+            return context.blame(payee.number(), Outcome.OVERFLOW);
         }
         long left = hold.remaining() - amount;
         if (left > 0) {
@@ -97,12 +99,12 @@ public final class HoldRules {
         boolean withMember = context.isSignedByMember(payer.member());
         boolean waivedByPayee =
                 withMember && context.isSignedFor(context.account(hold.terms().to()));
-        Outcome outcome = validateUse(hold, context.isSignedFor(releaser) || waivedByPayee, context);
+        Outcome outcome = validateUse(hold, releaser, context.isSignedFor(releaser) || waivedByPayee, context);
         if (outcome != Outcome.SETTLED) {
             return outcome;
         }
         if (!withMember && !AccountRules.areOpen(releaser)) {
-            return AccountRules.whyNotOpen(releaser);
+            return AccountRules.whyNotOpen(context, releaser);
         }
         end(hold, Hold.State.RELEASED, context);
         context.post(payer, Entry.Kind.RELEASE, hold.terms().to(), hold.remaining(), -hold.remaining());
@@ -134,22 +136,24 @@ public final class HoldRules {
         return book.holds() < places / 2 && context.activeHoldsOn(payer.number()) < share;
     }
 
-    private static void end(Hold hold, Hold.State state, TransactionContext context) {
+    static void end(Hold hold, Hold.State state, TransactionContext context) {
         MemberBook book = context.book(
                 Objects.requireNonNull(context.find(hold.terms().from())).member());
         context.put(book.withHolds(book.holds() - 1));
         context.put(RecordEdits.ended(hold, state, context.ledgerMillis()));
     }
 
+    private static Outcome validateUse(Hold hold, WorkingAccount agent, boolean isSigned, TransactionContext context) {
+        Outcome outcome = validateActive(hold, context);
+        return outcome != Outcome.SETTLED || isSigned ? outcome : context.blame(agent.number(), Outcome.MISSING_SIGNER);
+    }
+
     /** Expiry is limited in each block and may lag, so a hold that is still active may have lapsed. */
-    private static Outcome validateUse(Hold hold, boolean isSigned, TransactionContext context) {
+    static Outcome validateActive(Hold hold, TransactionContext context) {
         if (hold.state() == Hold.State.POSTED || hold.state() == Hold.State.RELEASED) {
             return Outcome.HOLD_SPENT;
         }
-        if (hasLapsed(hold.terms(), context.ledgerMillis())) {
-            return Outcome.HOLD_EXPIRED;
-        }
-        return isSigned ? Outcome.SETTLED : Outcome.MISSING_SIGNER;
+        return hasLapsed(hold.terms(), context.ledgerMillis()) ? Outcome.HOLD_EXPIRED : Outcome.SETTLED;
     }
 
     private static boolean hasLapsed(PlaceHold terms, long ledgerMillis) {

@@ -27,10 +27,10 @@ final class IssuerRules {
         }
         WorkingAccount issuer = context.account(asset.issuer());
         if (!context.isSignedFor(issuer)) {
-            return Outcome.NOT_ISSUER;
+            return context.blame(asset.issuer(), Outcome.NOT_ISSUER);
         }
         if (!AccountRules.areOpen(issuer)) {
-            return AccountRules.whyNotOpen(issuer);
+            return AccountRules.whyNotOpen(context, issuer);
         }
         if (!asset.powers().permit(control)) {
             return Outcome.NOT_PERMITTED;
@@ -70,10 +70,10 @@ final class IssuerRules {
     /** Says whether the issuer lets the account be paid. */
     static Outcome validatePayee(WorkingAccount payee, TransactionContext context) {
         if (payee.terms().isFrozenByIssuer()) {
-            return Outcome.FROZEN_BY_ISSUER;
+            return context.blame(payee.number(), Outcome.FROZEN_BY_ISSUER);
         }
         return payee.terms().isConsentWithdrawn() || isWithdrawnFromMember(payee, context)
-                ? Outcome.NO_CONSENT
+                ? context.blame(payee.number(), Outcome.NO_CONSENT)
                 : Outcome.SETTLED;
     }
 

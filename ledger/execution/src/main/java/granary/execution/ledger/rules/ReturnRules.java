@@ -38,7 +38,7 @@ final class ReturnRules {
         if (amount > proven.get().amount() - before.returned()) {
             return Outcome.OVER_RETURNED;
         }
-        Outcome outcome = TransferRules.validate(payer, context.find(back.to()), amount, context);
+        Outcome outcome = TransferRules.validate(payer, context.find(back.to()), back.to(), amount, context);
         if (outcome == Outcome.SETTLED) {
             Posting.Cause cause = linked(context.cause(), back.payment());
             context.put(before.plus(amount));

@@ -2,15 +2,19 @@ package granary.execution.ledger.rules;
 
 import granary.execution.ledger.register.EncodedAccount;
 import granary.protocol.genesis.Epoch;
+import granary.protocol.genesis.ProtocolVersions;
 import granary.protocol.genesis.RecordLimits;
 import granary.protocol.keys.Claim;
 import granary.protocol.register.Account;
+import granary.protocol.register.Asset;
 import granary.protocol.register.Hold;
 import granary.protocol.register.MemberBook;
 import granary.protocol.register.RecordKey;
 import granary.protocol.register.RegisterRecord;
 import granary.protocol.state.Entry;
 import granary.protocol.state.Outcome;
+import granary.protocol.state.RefusedStep;
+import granary.protocol.transaction.AssetId;
 import granary.protocol.transaction.HoldId;
 import granary.protocol.transaction.Operation;
 import granary.protocol.transaction.Operation.DefineAsset;
@@ -24,9 +28,12 @@ import granary.protocol.transaction.Operation.Rekey;
 import granary.protocol.transaction.Operation.ReleaseHold;
 import granary.protocol.transaction.Operation.SetStatus;
 import granary.protocol.transaction.Operation.Transfer;
+import granary.protocol.transaction.StepAccounts;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -47,7 +54,15 @@ public final class TransactionContext {
     /** The new records other than accounts, earliest first. */
     private final List<RegisterRecord> writes = new ArrayList<>();
 
+    /** The latest of those under each key, so that a clearing need not search them. It is made with the first. */
+    private Map<RecordKey, RegisterRecord> written = Map.of();
+
     private int step;
+
+    /** The account over which the step was refused, if that is not its first. */
+    private @Nullable Long blamed;
+
+    private @Nullable RefusedStep refusedStep;
 
     public TransactionContext(WorkingState state, VerifiedTransaction transaction, int position, long ledgerMillis) {
         this.state = state;
@@ -66,6 +81,7 @@ public final class TransactionContext {
         for (; step < transaction.operations().size(); step++) {
             Outcome outcome = apply(transaction.operations().get(step));
             if (outcome != Outcome.SETTLED) {
+                refusedStep = epoch().version() >= ProtocolVersions.THIRD ? locateRefusal() : null;
                 undo.reversed().forEach(state::undo);
                 return outcome;
             }
@@ -74,6 +90,37 @@ public final class TransactionContext {
             state.put(record);
         }
         return Outcome.SETTLED;
+    }
+
+    /** Says which step refused the transaction, or null if none did or the version does not say. */
+    public @Nullable RefusedStep refusedStep() {
+        return refusedStep;
+    }
+
+    /** Returns the refusal, and notes the account that it is about. Otherwise a refusal is about its step's first account. */
+    Outcome blame(long account, Outcome refusal) {
+        blamed = account;
+        return refusal;
+    }
+
+    private RefusedStep locateRefusal() {
+        List<Long> accounts = StepAccounts.all(transaction.operations().get(step), new StepAccounts.Records() {
+            @Override
+            public Optional<PlaceHold> termsOf(HoldId id) {
+                return find(new RecordKey.OfHold(id)) instanceof Hold hold
+                        ? Optional.of(hold.terms())
+                        : Optional.empty();
+            }
+
+            @Override
+            public Optional<Long> issuerOf(AssetId id) {
+                return find(new RecordKey.OfAsset(id)) instanceof Asset asset
+                        ? Optional.of(asset.issuer())
+                        : Optional.empty();
+            }
+        });
+        int party = blamed == null ? 0 : accounts.indexOf(blamed);
+        return new RefusedStep(step, accounts.isEmpty() ? RefusedStep.NOBODY : party);
     }
 
     private Outcome apply(Operation operation) {
@@ -89,6 +136,7 @@ public final class TransactionContext {
             case PlaceHold place -> HoldRules.place(place, this);
             case PostHold post -> HoldRules.post(post, this);
             case ReleaseHold release -> HoldRules.release(release, this);
+            case Operation.Clear clear -> ClearingRules.clear(clear, this);
             case IssuerControl control -> IssuerRules.control(control, this);
         };
     }
@@ -127,12 +175,8 @@ public final class TransactionContext {
     /** Finds any record other than an account. */
     @Nullable
     RegisterRecord find(RecordKey key) {
-        for (RegisterRecord record : writes.reversed()) {
-            if (record.key().equals(key)) {
-                return record;
-            }
-        }
-        return state.get(key);
+        RegisterRecord record = written.get(key);
+        return record != null ? record : state.get(key);
     }
 
     MemberBook book(int member) {
@@ -175,7 +219,11 @@ public final class TransactionContext {
 
     /** Writes any record other than an account. */
     void put(RegisterRecord record) {
+        if (writes.isEmpty()) {
+            written = new TreeMap<>();
+        }
         writes.add(record);
+        written.put(record.key(), record);
     }
 
     WorkingAccount open(Account record) {

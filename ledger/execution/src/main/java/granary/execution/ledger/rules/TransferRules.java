@@ -14,7 +14,7 @@ final class TransferRules {
         long amount = transfer.amount();
         WorkingAccount payer = context.find(transfer.from());
         WorkingAccount payee = context.find(transfer.to());
-        Outcome outcome = validate(payer, payee, amount, context);
+        Outcome outcome = validate(payer, payee, transfer.to(), amount, context);
         if (outcome == Outcome.SETTLED) {
             context.post(Objects.requireNonNull(payer), Entry.Kind.TRANSFER, transfer.to(), -amount, 0);
             context.post(Objects.requireNonNull(payee), Entry.Kind.TRANSFER, transfer.from(), amount, 0);
@@ -22,19 +22,24 @@ final class TransferRules {
         return outcome;
     }
 
+    /** The payee is the account that has the number {@code to}, or null if none has. */
     static Outcome validate(
-            @Nullable WorkingAccount payer, @Nullable WorkingAccount payee, long amount, TransactionContext context) {
+            @Nullable WorkingAccount payer,
+            @Nullable WorkingAccount payee,
+            long to,
+            long amount,
+            TransactionContext context) {
         if (amount <= 0) {
             return Outcome.BAD_AMOUNT;
         }
         if (payer == null || payee == null) {
-            return Outcome.UNKNOWN_ACCOUNT;
+            return payer == null ? Outcome.UNKNOWN_ACCOUNT : context.blame(to, Outcome.UNKNOWN_ACCOUNT);
         }
         if (payer.number() == payee.number()) {
             return Outcome.SAME_ACCOUNT;
         }
         if (!payer.terms().hasAssetOf(payee.terms())) {
-            return Outcome.WRONG_ASSET;
+            return context.blame(to, Outcome.WRONG_ASSET);
         }
         if (!context.isSignedFor(payer)) {
             return Outcome.MISSING_SIGNER;
@@ -50,12 +55,12 @@ final class TransferRules {
         if (payer.balance() < amount) {
             return Outcome.INSUFFICIENT_FUNDS;
         }
-        return canReceive(payee, amount) ? Outcome.SETTLED : Outcome.OVERFLOW;
+        return canReceive(payee, amount) ? Outcome.SETTLED : context.blame(to, Outcome.OVERFLOW);
     }
 
     private static Outcome validateStanding(WorkingAccount payer, WorkingAccount payee, TransactionContext context) {
         if (!AccountRules.areOpen(payer, payee)) {
-            return AccountRules.whyNotOpen(payer, payee);
+            return AccountRules.whyNotOpen(context, payer, payee);
         }
         return payer.terms().isFrozenByIssuer() ? Outcome.FROZEN_BY_ISSUER : IssuerRules.validatePayee(payee, context);
     }

@@ -92,9 +92,9 @@ public final class ReferenceExecution {
         for (Transaction transaction : transactions) {
             TransactionKey key = transaction.key();
             if (rules.isTimely(transaction.body(), moment) && !places.containsKey(key)) {
-                Outcome outcome = rules.run(transaction.body(), moment, results.size());
-                places.put(key, new Place(outcome, block.height(), results.size()));
-                results.add(new Result(key, outcome).leaf());
+                Result result = rules.run(transaction.body(), moment, results.size());
+                places.put(key, new Place(result.outcome(), block.height(), results.size()));
+                results.add(result.leaf());
             }
         }
         rules.forgetEndedHolds(moment);

@@ -105,7 +105,7 @@ public final class TradeReplay {
 
     private void run(SideRecord.Trade trade, ModelBlockTime block) {
         String right = rules.isInWindow(trade.body().id(), block)
-                ? rules.run(trade.body(), block, trade.position()).toString()
+                ? rules.run(trade.body(), block, trade.position()).outcome().toString()
                 : "no place, outside its window";
         if (!right.equals(trade.outcome())) {
             findings.add(

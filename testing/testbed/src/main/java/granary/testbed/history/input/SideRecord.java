@@ -3,6 +3,7 @@ package granary.testbed.history.input;
 import granary.protocol.codec.LayoutReader;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.crypto.PublicKey;
+import granary.protocol.genesis.ProtocolVersions;
 import granary.protocol.genesis.RecordLimits;
 import granary.protocol.register.RecordKey;
 import granary.protocol.register.RegisterRecord;
@@ -81,7 +82,9 @@ public final class SideRecord {
                 .valueStream()
                 .map(key -> PublicKey.read(new LayoutReader(HexFormat.of().parseHex(key.asString()))))
                 .toList();
+        // Only outcomes are compared, which are the same in every version.
         charter = new ModelParameters(
+                ProtocolVersions.THIRD,
                 json.required("founders").asInt(),
                 keys,
                 json.required("limits")

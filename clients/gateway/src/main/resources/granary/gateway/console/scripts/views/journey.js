@@ -5,7 +5,7 @@ import { h } from '../dom.js';
 import { bytes, count, dateTime, number } from '../format.js';
 import { getJson, ledger } from '../gateway.js';
 import { operationList } from '../operations.js';
-import { blockLink, button, card, checks, facts, heading, outcomeBadge, save, signers } from '../parts.js';
+import { accountLink, blockLink, button, card, checks, facts, heading, outcomeBadge, save, signers } from '../parts.js';
 import { finality, voters } from './blocks.js';
 import { referenceLine } from './statement.js';
 
@@ -45,6 +45,7 @@ export async function journeyPage(path, signal) {
             'div.body.stack',
             cautionLine(caution),
             operationList(transaction),
+            refusedStepLine(finding.value),
             referenceLine(transaction.body.reference),
             memo(transaction),
           ),
@@ -53,6 +54,11 @@ export async function journeyPage(path, signal) {
       ),
     ),
   ];
+}
+
+export function refusedStepLine({ step, account, role }) {
+  const over = account === undefined ? role && `its ${role}` : accountLink(account, `account ${account}`);
+  return step !== undefined && h('p', `Operation ${step + 1} was refused`, over && [', over ', over], '.');
 }
 
 /** A refused copy of a payment must not pass for the payment. */

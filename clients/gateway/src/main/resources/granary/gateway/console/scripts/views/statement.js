@@ -118,7 +118,7 @@ export function entryWithReference(entry) {
   return [entryInWords(entry), referenceLine(entry.reference)];
 }
 
-export function entryInWords({ kind, counterparty, amount: change, transaction, step }) {
+export function entryInWords({ kind, counterparty, amount: change, heldAmount, transaction, step }) {
   const other = accountLink(counterparty, `account ${counterparty}`);
   const hold = (words) => holdLink(`${transaction.origin}.${transaction.id}.${step}`, words);
   switch (kind) {
@@ -134,6 +134,11 @@ export function entryInWords({ kind, counterparty, amount: change, transaction, 
       return [hold('Hold'), ' placed for ', other];
     case 'post':
       return [change > 0n ? 'Received from a hold on ' : 'Hold paid out to ', other];
+    case 'clearing':
+      return [
+        change + heldAmount === 0n ? 'Hold given back in the clearing of ' : 'Net position cleared through ',
+        other,
+      ];
     case 'release':
       return ['Hold for ', other, ' released'];
     case 'expiry':

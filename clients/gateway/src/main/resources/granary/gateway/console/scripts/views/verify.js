@@ -13,7 +13,7 @@ import { amount, count, dateTime, number, spaced } from '../format.js';
 import { ledger, presentGenesis } from '../gateway.js';
 import { operationList } from '../operations.js';
 import { accountLink, assetLink, blockLink, card, checks, facts, heading, journeyPath, load } from '../parts.js';
-import { cautionLine, memo } from './journey.js';
+import { cautionLine, memo, refusedStepLine } from './journey.js';
 import { entryInWords, referenceLine, statementTable } from './statement.js';
 
 const MAX_FILE_BYTES = 64e6;
@@ -150,7 +150,7 @@ function verdict(tone, title, file, content, after) {
 }
 
 /** A true receipt of a refusal must not look like a payment. */
-function receipt({ transaction, outcome, caution, height, position, timeMillis, receipt: { displacement } }) {
+function receipt({ transaction, outcome, caution, height, position, timeMillis, receipt: { displacement }, ...place }) {
   const settled = outcome === 'settled';
   const refused = displacement
     ? ', another transaction used the id of this one, which was never ordered and changed nothing:'
@@ -167,6 +167,7 @@ function receipt({ transaction, outcome, caution, height, position, timeMillis, 
       cautionLine(caution),
       when,
       operationList(transaction),
+      refusedStepLine(place),
       referenceLine(transaction.body.reference),
       memo(transaction),
       sender(transaction),
