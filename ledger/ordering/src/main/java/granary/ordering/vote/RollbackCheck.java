@@ -168,7 +168,11 @@ public final class RollbackCheck {
                 case Rejected<VoteCertificate>(Fault fault) -> host.monitor().blame(peer, fault);
             }
         }
-        answered.set(peer.index());
+        // A node that wrongly rejects its peers' certificates must not take their answers to mean that it has caught
+        // up.
+        if (findings.certificates().stream().allMatch(Verdict::holds)) {
+            answered.set(peer.index());
+        }
         answeredIntact.set(peer.index(), intact);
         passIfAnswered();
     }

@@ -109,6 +109,21 @@ class RollbackCheckTest {
         assertThat(stage.node.isReady()).isTrue();
     }
 
+    /** B2991. */
+    @Test
+    void answersWhoseCertificatesDoNotVerifyDoNotMakeARestartedNodeReady() {
+        stage.leaveStartChecksToTheTest();
+        stage.cutPowerAndRestart();
+
+        for (int peer = 1; peer <= 3; peer++) {
+            stage.answerStartCheck(peer, false, List.of(stage.forged(Vote.toNullify(5))), List.of());
+        }
+        assertThat(stage.node.isReady()).isFalse();
+
+        answerIntact(1, 2);
+        assertThat(stage.node.isReady()).isTrue();
+    }
+
     @Test
     void liarCannotRaiseTheFenceWithoutACertificate() {
         wipe();
