@@ -66,10 +66,12 @@ abstract class GatewayFixture {
 
     @AfterAll
     void down() {
-        granary(network.dir(), "down");
-        gateway.close();
-        runtime.close();
-        network.close();
+        // The nodes are stopped even if the start failed before it had made the others.
+        try (var _ = network;
+                var _ = runtime;
+                var _ = gateway) {
+            granary(network.dir(), "down");
+        }
         assertThat(process.process()).isEmpty();
     }
 
