@@ -4,8 +4,8 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.LongBuffer;
 import java.util.Arrays;
-import java.util.concurrent.atomic.AtomicReference;
-import org.jspecify.annotations.Nullable;
+import java.util.Deque;
+import java.util.stream.LongStream;
 
 /**
  * A matrix over GF(2^8), prepared for multiplying whole pieces. It is thread-safe.
@@ -22,25 +22,27 @@ final class CodingMatrix {
     /** Pieces are worked through in slices, so that the sums (half a megabyte) stay in the processor's cache. */
     private static final int MAX_SLICE_WORDS = 512;
 
+    private static final long[] BITS_AS_BYTES = LongStream.range(0, GaloisField.SIZE)
+            .map(element -> Long.expand(element, 0x0101010101010101L))
+            .toArray();
+
     private final int inputCount;
     private final int groupCount;
 
-    /** By row, bit and group: the group's inputs whose coefficient in that row has that bit. */
-    private final int[][][] subsets;
+    /** By row and group, a byte for each bit: the group's inputs whose coefficient in that row has that bit. */
+    private final long[][] subsets;
 
-    /** Sums that a call has finished with. Fresh ones would have to be cleared, and are not in the cache. */
-    private final AtomicReference<long @Nullable [][][]> spareSums = new AtomicReference<>();
+    /** Sums that calls have finished with, which the matrices of one code share. Fresh ones would have to be cleared, and are not in the cache. */
+    private final Deque<long[][][]> spareSums;
 
-    CodingMatrix(int[][] rows, int inputCount) {
+    CodingMatrix(int[][] rows, int inputCount, Deque<long[][][]> spareSums) {
+        this.spareSums = spareSums;
         this.inputCount = inputCount;
         this.groupCount = Math.max(GROUPS_PER_PASS, Math.ceilDiv(inputCount, INPUTS_PER_GROUP));
-        this.subsets = new int[rows.length][Byte.SIZE][groupCount];
+        this.subsets = new long[rows.length][groupCount];
         for (int row = 0; row < rows.length; row++) {
-            for (int bit = 0; bit < Byte.SIZE; bit++) {
-                for (int input = 0; input < inputCount; input++) {
-                    int present = (rows[row][input] >> bit) & 1;
-                    subsets[row][bit][input / INPUTS_PER_GROUP] |= present << (input % INPUTS_PER_GROUP);
-                }
+            for (int input = 0; input < inputCount; input++) {
+                subsets[row][input / INPUTS_PER_GROUP] |= BITS_AS_BYTES[rows[row][input]] << (input % INPUTS_PER_GROUP);
             }
         }
     }
@@ -54,7 +56,7 @@ final class CodingMatrix {
         }
         int pieceWords = Math.ceilDiv(pieceBytes, Long.BYTES);
         int words = Math.ceilDiv(pieceWords, Math.ceilDiv(pieceWords, MAX_SLICE_WORDS));
-        long[][][] kept = spareSums.getAndSet(null);
+        long[][][] kept = spareSums.poll();
         long[][][] sums = kept == null || kept[0][0].length < words ? emptySums(words) : kept;
         long[] slice = new long[words];
         for (int offset = 0; offset < pieceBytes; offset += words * Long.BYTES) {
@@ -64,11 +66,10 @@ final class CodingMatrix {
                 store(slice, outputs[row], offset);
             }
         }
-        spareSums.set(sums);
+        spareSums.push(sums);
         return outputs;
     }
 
-    /** A matrix that decodes is used once, so a thin batch must not pay for the sums of a large one. */
     private long[][][] emptySums(int words) {
         long[][][] sums = new long[groupCount][][];
         for (int group = 0; group < groupCount; group++) {
@@ -89,15 +90,23 @@ final class CodingMatrix {
         }
     }
 
-    private void evaluate(int[][] row, long[][][] sums, long[] slice) {
+    private void evaluate(long[] row, long[][][] sums, long[] slice) {
         Arrays.fill(slice, 0);
         for (int bit = Byte.SIZE - 1; bit >= 0; bit--) {
-            int[] subset = row[bit];
-            timesXAndAdd(slice, sums[0][subset[0]], sums[1][subset[1]], sums[2][subset[2]], sums[3][subset[3]]);
+            timesXAndAdd(
+                    slice,
+                    sum(sums, row, 0, bit),
+                    sum(sums, row, 1, bit),
+                    sum(sums, row, 2, bit),
+                    sum(sums, row, 3, bit));
             for (int group = GROUPS_PER_PASS; group < groupCount; group++) {
-                add(slice, sums[group][subset[group]], slice, slice.length);
+                add(slice, sum(sums, row, group, bit), slice, slice.length);
             }
         }
+    }
+
+    private static long[] sum(long[][][] sums, long[] row, int group, int bit) {
+        return sums[group][(int) (row[group] >>> (bit * Byte.SIZE)) & 0xff];
     }
 
     private static void timesXAndAdd(long[] slice, long[] first, long[] second, long[] third, long[] fourth) {

@@ -1,6 +1,8 @@
 package granary.protocol.erasure;
 
 import java.util.Arrays;
+import java.util.Deque;
+import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.stream.IntStream;
 
 /**
@@ -14,6 +16,8 @@ import java.util.stream.IntStream;
 public final class ReedSolomon {
     private final int dataPieces;
     private final int totalPieces;
+    private final int[] dataIndexes;
+    private final Deque<long[][][]> spareSums = new ConcurrentLinkedDeque<>();
     private final CodingMatrix parity;
 
     public ReedSolomon(int dataPieces, int totalPieces) {
@@ -22,13 +26,8 @@ public final class ReedSolomon {
         }
         this.dataPieces = dataPieces;
         this.totalPieces = totalPieces;
-        int[][] rows = new int[totalPieces - dataPieces][dataPieces];
-        for (int row = 0; row < rows.length; row++) {
-            for (int data = 0; data < dataPieces; data++) {
-                rows[row][data] = coefficient(dataPieces + row, data);
-            }
-        }
-        this.parity = new CodingMatrix(rows, dataPieces);
+        dataIndexes = IntStream.range(0, dataPieces).toArray();
+        parity = matrixFor(IntStream.range(dataPieces, totalPieces).toArray(), dataIndexes);
     }
 
     public int pieceLength(int dataLength) {
@@ -49,10 +48,7 @@ public final class ReedSolomon {
         if (index < dataPieces) {
             return plain[index];
         }
-        int[] row = IntStream.range(0, dataPieces)
-                .map(column -> coefficient(index, column))
-                .toArray();
-        return new CodingMatrix(new int[][] {row}, dataPieces).times(plain)[0];
+        return matrixFor(new int[] {index}, dataIndexes).times(plain)[0];
     }
 
     private byte[][] split(byte[] data) {
@@ -66,11 +62,6 @@ public final class ReedSolomon {
         return pieces;
     }
 
-    /** Returns the pieces that follow these data pieces. */
-    public byte[][] parityOf(byte[][] plain) {
-        return parity.times(plain);
-    }
-
     /**
      * Rebuilds the data from exactly {@code dataPieces} distinct pieces in any order, where {@code pieces[i]} is piece
      * number {@code indexes[i]}. Padding is dropped unread: re-encoding is what shows whether it was zero.
@@ -78,23 +69,26 @@ public final class ReedSolomon {
      * @throws IllegalArgumentException if the count, an index or a length is wrong; check a peer's pieces first
      */
     public byte[] decode(int[] indexes, byte[][] pieces, int dataLength) {
-        return join(plainPieces(indexes, pieces, dataLength), dataLength);
+        return join(firstPieces(dataPieces, indexes, pieces, dataLength), dataLength);
     }
 
     /**
-     * Decodes as {@link #decode} does, but returns the data pieces with their padding. Pieces that were given are
-     * returned, not copied.
+     * Returns all the pieces that follow from those that {@link #decode} would be given, the data pieces with their padding. Pieces
+     * that were given are returned, not copied.
      */
-    public byte[][] plainPieces(int[] indexes, byte[][] pieces, int dataLength) {
-        byte[][] plain = Arrays.copyOf(arrange(indexes, pieces, pieceLength(dataLength)), dataPieces);
-        int[] missing = IntStream.range(0, dataPieces)
-                .filter(index -> plain[index] == null)
-                .toArray();
-        byte[][] rebuilt = solveFor(missing, indexes).times(pieces);
+    public byte[][] allPieces(int[] indexes, byte[][] pieces, int dataLength) {
+        return firstPieces(totalPieces, indexes, pieces, dataLength);
+    }
+
+    private byte[][] firstPieces(int count, int[] indexes, byte[][] pieces, int dataLength) {
+        byte[][] first = Arrays.copyOf(arrange(indexes, pieces, pieceLength(dataLength)), count);
+        int[] missing =
+                IntStream.range(0, count).filter(index -> first[index] == null).toArray();
+        byte[][] rebuilt = matrixFor(missing, indexes).times(pieces);
         for (int i = 0; i < missing.length; i++) {
-            plain[missing[i]] = rebuilt[i];
+            first[missing[i]] = rebuilt[i];
         }
-        return plain;
+        return first;
     }
 
     public static byte[] join(byte[][] plain, int dataLength) {
@@ -124,55 +118,35 @@ public final class ReedSolomon {
         return byIndex;
     }
 
-    /** Expresses the missing data pieces in terms of the held pieces. Each held parity piece gives one equation. */
-    private CodingMatrix solveFor(int[] missing, int[] held) {
-        int[][] equations = Arrays.stream(held)
-                .filter(index -> index >= dataPieces)
-                .mapToObj(parityIndex -> equation(parityIndex, missing, held))
-                .toArray(int[][]::new);
-        eliminate(equations);
-        int[][] solutions = Arrays.stream(equations)
-                .map(equation -> Arrays.copyOfRange(equation, missing.length, equation.length))
-                .toArray(int[][]::new);
-        return new CodingMatrix(solutions, dataPieces);
-    }
-
-    /** The coefficients, over the missing pieces and then the held ones, of a sum that is zero. */
-    private int[] equation(int parityIndex, int[] missing, int[] held) {
-        int[] equation = new int[missing.length + held.length];
-        for (int i = 0; i < equation.length; i++) {
-            int index = i < missing.length ? missing[i] : held[i - missing.length];
-            if (index < dataPieces) {
-                equation[i] = coefficient(parityIndex, index);
-            } else if (index == parityIndex) {
-                equation[i] = 1;
-            }
-        }
-        return equation;
-    }
-
     /**
-     * Gauss-Jordan elimination needs no search for pivots here, because every square submatrix of a Cauchy matrix is
-     * invertible.
+     * Expresses the wanted pieces in terms of the held ones, by Lagrange's formula. Piece {@code x} is {@code f(x) / product(x, the data
+     * pieces' indexes)} for one polynomial {@code f}, which any {@code dataPieces} pieces determine.
      */
-    private static void eliminate(int[][] equations) {
-        for (int unknown = 0; unknown < equations.length; unknown++) {
-            int[] pivot = equations[unknown];
-            int scale = GaloisField.inverse(pivot[unknown]);
-            for (int i = unknown; i < pivot.length; i++) {
-                pivot[i] = GaloisField.multiply(pivot[i], scale);
-            }
-            for (int row = 0; row < equations.length; row++) {
-                int[] other = equations[row];
-                int factor = row == unknown ? 0 : other[unknown];
-                for (int i = unknown; i < pivot.length; i++) {
-                    other[i] ^= GaloisField.multiply(pivot[i], factor);
-                }
+    private CodingMatrix matrixFor(int[] wanted, int[] held) {
+        int[] columnScales = new int[held.length];
+        Arrays.setAll(columnScales, column -> GaloisField.inverse(scale(held[column], held)));
+        int[][] rows = new int[wanted.length][held.length];
+        for (int row = 0; row < wanted.length; row++) {
+            int rowScale = scale(wanted[row], held);
+            for (int column = 0; column < held.length; column++) {
+                rows[row][column] = GaloisField.multiply(
+                        GaloisField.multiply(rowScale, columnScales[column]),
+                        GaloisField.inverse(wanted[row] ^ held[column]));
             }
         }
+        return new CodingMatrix(rows, dataPieces, spareSums);
     }
 
-    private static int coefficient(int parityIndex, int dataIndex) {
-        return GaloisField.inverse(parityIndex ^ dataIndex);
+    private int scale(int index, int[] held) {
+        return GaloisField.multiply(product(index, held), GaloisField.inverse(product(index, dataIndexes)));
+    }
+
+    /** Multiplies the index's differences from all the others. */
+    private static int product(int index, int[] others) {
+        int product = 1;
+        for (int other : others) {
+            product = other == index ? product : GaloisField.multiply(product, index ^ other);
+        }
+        return product;
     }
 }

@@ -46,6 +46,10 @@ class ReedSolomonTest {
         assertThat(pieces).hasDimensions(dataPieces + parityPieces, code.pieceLength(length));
         assertThat(decode(code, pieces, choose(dataPieces, pieces.length, seed), length))
                 .isEqualTo(data);
+        int[] held = choose(dataPieces, pieces.length, seed);
+        byte[][] given = IntStream.of(held).mapToObj(index -> pieces[index]).toArray(byte[][]::new);
+        assertThat(Arrays.deepEquals(code.allPieces(held, given, length), pieces))
+                .isTrue();
     }
 
     @Test

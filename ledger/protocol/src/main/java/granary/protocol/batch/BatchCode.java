@@ -9,8 +9,10 @@ import granary.protocol.erasure.ReedSolomon;
 import granary.protocol.genesis.Epoch;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /**
@@ -56,10 +58,9 @@ public class BatchCode {
      * @param pieces just enough distinct pieces, each of which {@link #belongs} to the header
      */
     public Optional<Bytes> decode(BatchHeader header, List<Piece> pieces) {
-        byte[][] plain = code.plainPieces(indexesOf(pieces), dataOf(pieces), header.length());
-        var leaves = new ArrayList<>(plainLeaves(plain, pieces));
-        leaves.addAll(HashDomain.LEAF.hashEach(Arrays.asList(code.parityOf(plain))));
-        Hash root = new MerkleTree(leaves).root();
+        byte[][] all = code.allPieces(indexesOf(pieces), dataOf(pieces), header.length());
+        byte[][] plain = Arrays.copyOf(all, needed);
+        Hash root = new MerkleTree(leavesOf(all, pieces)).root();
         return root.equals(header.root()) && isPaddedWithZeros(plain, header.length())
                 ? Optional.of(Bytes.wrap(ReedSolomon.join(plain, header.length())))
                 : Optional.empty();
@@ -105,18 +106,22 @@ public class BatchCode {
         return needed;
     }
 
-    /**
-     * Returns the data pieces' leaf hashes. If a piece and its sibling were both verified, the sibling's Merkle path
-     * begins with the piece's hash, which is reused.
-     */
-    private List<Hash> plainLeaves(byte[][] plain, List<Piece> belonging) {
+    /** If a piece and its sibling were both verified, the sibling's Merkle path begins with the piece's hash, which is reused. */
+    private List<Hash> leavesOf(byte[][] all, List<Piece> belonging) {
         var held = new Piece[total + 1];
         belonging.forEach(piece -> held[piece.index()] = piece);
-        return IntStream.range(0, needed)
-                .mapToObj(index -> held[index] != null && held[index ^ 1] != null
-                        ? held[index ^ 1].path().siblings().getFirst()
-                        : HashDomain.LEAF.hash(plain[index]))
-                .toList();
+        IntPredicate isKnown = index -> held[index] != null && held[index ^ 1] != null;
+        Iterator<Hash> hashed = HashDomain.LEAF
+                .hashEach(IntStream.range(0, total)
+                        .filter(isKnown.negate())
+                        .mapToObj(index -> all[index])
+                        .toList())
+                .iterator();
+        var leaves = new ArrayList<Hash>(total);
+        for (int index = 0; index < total; index++) {
+            leaves.add(isKnown.test(index) ? held[index ^ 1].path().siblings().getFirst() : hashed.next());
+        }
+        return leaves;
     }
 
     private static boolean isPaddedWithZeros(byte[][] plain, int batchLength) {
