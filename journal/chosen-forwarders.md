@@ -43,4 +43,13 @@ These are single simulated runs at 31/60/13, with 15,000 transfers a second over
 
 ## What it costs
 
-Two thirds of the forwarded pieces are now parity, so an executor always has some 13 plain pieces to solve for.
+Two thirds of the forwarded pieces are now parity, so an executor always has some 13 plain pieces to solve for. It used to solve by elimination, and then code all 40 parity pieces again.
+Lagrange's formula now gives the 40 missing pieces from the 20 in one step, and its half a megabyte of sums is reused. On one core with AVX2 and cold caches, that took a batch of 80 KB from 161 µs to about 130, and one of 500 bytes from 36 to 30.
+These were single runs on a busy machine.
+
+## What is still fetched
+
+An executor now asks for all of a block's batches of which it has no piece in one request to each holder, and holders answer that from memory. It used to do so only for blocks over a second old. The hedge comes as soon as a single fetch's.
+Batches with some pieces at hand are still fetched singly, since each needs other holders.
+
+A batch with too few forwarded pieces was fetched after 550 ms even while other batches were being ordered. That only fetched hoards, so it now waits for a real stall.

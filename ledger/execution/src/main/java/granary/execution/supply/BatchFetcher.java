@@ -22,7 +22,6 @@ import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
 import granary.protocol.genesis.ProtocolVersions;
 import granary.protocol.message.StorageMessage.Forwarded;
-import granary.protocol.message.StorageMessage.Pieces;
 import granary.protocol.message.StorageMessage.PiecesAnswer;
 import granary.protocol.message.StorageMessage.Store;
 import granary.protocol.port.Host;
@@ -37,7 +36,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Fetches and verifies the transactions of certified batches, and trusts no storage node. Most batches are checked
@@ -45,7 +43,7 @@ import org.jspecify.annotations.Nullable;
  * Forwarded pieces are kept until their batch has a verdict, so that a forgery among them costs no round trip.
  */
 final class BatchFetcher implements EarlyFetcher.Owner {
-    /** The batches of a block this old are fetched together, since no forwarded piece of them is still on its way. */
+    /** A block this old has been missed, and is part of a backlog. */
     private static final long MISSED_MILLIS = 1000;
 
     /** An executor that is behind expects a forwarded piece's batch in a block of at most this long after the piece arrived. */
@@ -132,13 +130,15 @@ final class BatchFetcher implements EarlyFetcher.Owner {
 
     /** The caller has checked the certificate that these batches come from. */
     List<BatchDelivery> deliver(BlockHeader block, List<CertifiedBatch> batches) {
-        boolean inBulk = isMissed(block.timeMillis()) && epoch.version() >= ProtocolVersions.THIRD;
-        var missed = new ArrayList<CertifiedBatch>();
+        earlyFetcher.onOrdered();
+        var unseen = new ArrayList<CertifiedBatch>();
         List<BatchDelivery> deliveries = batches.stream()
-                .map(batch -> deliver(batch, block.timeMillis(), inBulk ? missed : null))
+                .map(batch -> deliver(batch, block.timeMillis(), unseen))
                 .toList();
-        if (!missed.isEmpty()) {
-            backlog.fetchAll(missed, fetched -> fetched.forEach(this::onFetched));
+        if (hasBacklog()) {
+            backlog.fetchAll(unseen, fetched -> fetched.forEach(this::onFetched));
+        } else {
+            fetcher.fetchAllUrgently(unseen, fetched -> fetched.forEach(this::onFetched));
         }
         checker.dispatch();
         return deliveries;
@@ -187,8 +187,9 @@ final class BatchFetcher implements EarlyFetcher.Owner {
         var _ = checker.withdraw(batch);
     }
 
-    private boolean isMissed(long blockMillis) {
-        return host.clock().wallMillis() - blockMillis > MISSED_MILLIS;
+    private boolean hasBacklog() {
+        return !awaited.isEmpty()
+                && host.clock().wallMillis() - awaited.values().iterator().next().blockMillis > MISSED_MILLIS;
     }
 
     private Stream<PieceFetcher> fetchers() {
@@ -204,7 +205,7 @@ final class BatchFetcher implements EarlyFetcher.Owner {
             forwarders.onPiece(holder, batch);
         }
         if (awaited.containsKey(batch)) {
-            fetchers().forEach(each -> each.receive(holder, new Pieces(batch, List.of(store.piece()))));
+            fetchers().forEach(each -> each.offer(holder, batch, store.piece()));
         } else if (prefetch.isChecking(batch)) {
             forwarded.keep(holder, batch, store, host.clock().wallMillis());
         } else if (prefetch.wants(batch, header)) {
@@ -221,8 +222,8 @@ final class BatchFetcher implements EarlyFetcher.Owner {
         }
     }
 
-    /** A batch of which no piece is at hand is only added to {@code missed}, if there is such a list. */
-    private BatchDelivery deliver(CertifiedBatch certified, long blockMillis, @Nullable List<CertifiedBatch> missed) {
+    /** A batch of which no piece is at hand is only added to {@code unseen}. Holders of version 2 serve no executor in bulk. */
+    private BatchDelivery deliver(CertifiedBatch certified, long blockMillis, List<CertifiedBatch> unseen) {
         Hash batch = certified.id();
         BatchDelivery shared = awaited.get(batch);
         if (shared != null) {
@@ -242,8 +243,8 @@ final class BatchFetcher implements EarlyFetcher.Owner {
                 earlyFetcher.cancel(batch);
                 host.monitor().count("batches_not_prefetched", 1);
                 SortedMap<NodeId, Piece> atHand = unbegun == null ? forwarded.copyOf(batch) : unbegun.pieces();
-                if (missed != null && atHand.isEmpty()) {
-                    missed.add(certified);
+                if (atHand.isEmpty() && epoch.version() >= ProtocolVersions.THIRD) {
+                    unseen.add(certified);
                 } else {
                     checkOrFetch(delivery, certified, atHand);
                 }
@@ -267,8 +268,7 @@ final class BatchFetcher implements EarlyFetcher.Owner {
     private void fetch(BatchDelivery delivery, CertifiedBatch certified, SortedMap<NodeId, Piece> fromCheck) {
         SortedMap<NodeId, Piece> atHand = forwarded.take(delivery.batch);
         atHand.putAll(fromCheck);
-        boolean hasBacklog = isMissed(awaited.values().iterator().next().blockMillis);
-        (hasBacklog ? backlog : fetcher)
+        (hasBacklog() ? backlog : fetcher)
                 .fetch(
                         certified,
                         atHand,

@@ -65,6 +65,7 @@ final class EarlyFetcher {
 
     private Verifier verifier;
     private boolean ticking;
+    private long stalledFromMillis = Long.MIN_VALUE;
 
     EarlyFetcher(Verifier verifier, Host host, ForwardedPieces forwarded, PrefetchBudget budget, Owner owner) {
         this.verifier = verifier;
@@ -83,10 +84,18 @@ final class EarlyFetcher {
     /** A batch is fetched once its block is later than two faulty leaders can make it. */
     void onForwarded(NodeId holder, Hash batch, SignedHeader signed) {
         if (wanted.size() < MAX_WANTED / 2 && !wanted.containsKey(batch)) {
-            long dueMillis = host.clock().steadyMillis() + timing().tickMillis() + 3 * timing().viewDeadlineMillis();
-            wanted.put(batch, new Wanted(new CertifiedBatch(signed, List.of()), holder, dueMillis, 0));
+            wanted.put(batch, new Wanted(new CertifiedBatch(signed, List.of()), holder, overdueMillis(), 0));
             keepTicking();
         }
+    }
+
+    /** While other batches are being ordered, one that waits is most likely junk or a hoard. */
+    void onOrdered() {
+        stalledFromMillis = overdueMillis();
+    }
+
+    private long overdueMillis() {
+        return host.clock().steadyMillis() + timing().tickMillis() + 3 * timing().viewDeadlineMillis();
     }
 
     void onNotarized(Block block) {
@@ -132,6 +141,7 @@ final class EarlyFetcher {
         if (!owner.isBusy()) {
             new LinkedHashMap<>(wanted).forEach((batch, next) -> {
                 if (next.dueMillis() <= nowMillis
+                        && (next.forwarder() == null || stalledFromMillis <= nowMillis)
                         && isStillWanted(batch, next, nowMillis)
                         && openOf(next.batch().header().disperser()) < MAX_OPEN_PER_LANE) {
                     wanted.remove(batch);

@@ -160,10 +160,15 @@ public final class PieceFetcher {
         fetchAll(batches, UNHURRIED_TIMEOUT_MILLIS, some);
     }
 
+    /** Fetches likewise, and hedges as soon as a single fetch would. */
+    public void fetchAllUrgently(List<CertifiedBatch> batches, Consumer<List<FetchedBatch>> some) {
+        fetchAll(batches, MIN_TIMEOUT_MILLIS, some);
+    }
+
     private void fetchAll(List<CertifiedBatch> batches, long leastTimeoutMillis, Consumer<List<FetchedBatch>> some) {
         Consumer<WantedBatch> singly =
                 batch -> fetchSingly(batch, Collections.emptySortedMap(), one -> some.accept(List.of(one)));
-        boolean hasLeavers = storage.nodes().stream().anyMatch(this::hasLeaver);
+        boolean hasLeavers = !batches.isEmpty() && storage.nodes().stream().anyMatch(this::hasLeaver);
         for (List<CertifiedBatch> run : runsOf(batches)) {
             if (run.size() == 1 || (hasLeavers && run.stream().anyMatch(this::isOfEarlierEpoch))) {
                 run.stream().map(this::wanted).forEach(singly);
@@ -222,6 +227,15 @@ public final class PieceFetcher {
                     bulk.receive(holder, ofMany);
                 }
             }
+        }
+    }
+
+    /** Takes a piece that its holder has sent unasked, if its batch is being fetched singly. Each holder has one try. */
+    public void offer(NodeId holder, Hash batch, Piece piece) {
+        Fetch fetch = fetches.get(batch);
+        if (fetch != null && fetch.volunteers.add(holder)) {
+            fetch.open.answered(holder);
+            fetch.onOffer(holder, List.of(piece));
         }
     }
 
@@ -315,6 +329,7 @@ public final class PieceFetcher {
         /** The leavers that have been asked, each of which may answer once. */
         private final Set<Peer> leavers = new HashSet<>();
 
+        private final Set<NodeId> volunteers = new HashSet<>();
         private final OpenRequest open = requester.open(this);
 
         /** Low piece numbers come first, because data pieces need no decoding. */

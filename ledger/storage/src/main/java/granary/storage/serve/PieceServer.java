@@ -30,6 +30,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
@@ -124,7 +125,24 @@ public final class PieceServer {
 
     /** Links carry such a request only from storage nodes and executors. */
     public void onRequest(Peer reader, StripeRequest request) {
-        kindOf(reader, request).ofMany().submit(reader, request);
+        Responder<StripeRequest> responder = kindOf(reader, request).ofMany();
+        cachedStripe(request)
+                .ifPresentOrElse(
+                        reply -> responder.submit(reader, request, reply), () -> responder.submit(reader, request));
+    }
+
+    private Optional<Reply> cachedStripe(StripeRequest request) {
+        var own = new TreeMap<Integer, Piece>();
+        long bytes = REQUEST_COST_BYTES;
+        for (PieceRequest wanted : request.batches()) {
+            StoredPiece cached = cache.get(new BatchKey(wanted.expiryMillis(), wanted.batch()));
+            if (cached == null || bytes >= BYTES_PER_TASK) {
+                return Optional.empty();
+            }
+            own.put(own.size(), cached.pieces().getFirst());
+            bytes += STRIPE_PIECE_COST_BYTES + cached.pieceBytes();
+        }
+        return Optional.of(new Reply(List.of(new StripePieces(request.request(), own, 0)), bytes));
     }
 
     private Readers kindOf(Peer node, PiecesQuery query) {
