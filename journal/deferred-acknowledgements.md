@@ -8,7 +8,7 @@ Voters used them for three things: to know that a block is due, to learn the hol
 ## The design
 
 An orderer asks the holders to defer its acknowledgements while the ledger is calm, and calls that off four views before its turn. Calm means eleven notarized blocks in a row with batches,
-each under a third of the largest certificate, no late proposal, and no batch that has waited for a receipt deadline. Anything else brings back the old behaviour.
+each under a third of the largest certificate, no late proposal, and no batch that has waited for a receipt deadline. Anything else brings back the old behaviour. [Two of these conditions were later eased](backlogged-lanes.md).
 
 - A deferring voter needs no acknowledgement to time the leader, since an honest one always follows a block with batches promptly. It allows a tick and a half.
 - A holder tells everybody when its pace changes, and still resends overdue acknowledgements to all.

@@ -55,7 +55,7 @@ final class EpochIntake {
         quotas = new LaneQuotas(identity.epoch(), host.clock(), pieceStore);
         voidBatches = new VoidBatchReports(identity, host, quotas);
         loneAcknowledgements = new LoneAcknowledgements(identity, host, pieceStore, readiness);
-        acknowledger = new Acknowledger(identity, host, pieceStore, readiness, loneAcknowledgements);
+        acknowledger = new Acknowledger(identity, host, pieceStore, readiness, quotas, loneAcknowledgements);
         sharers = new LaneSharers(host, identity.epoch().timing());
         forwarder = new PieceForwarder(identity, host, quotas, pieceStore);
         receiver = new PieceReceiver(identity, host, quotas, pieceStore, cache, acknowledger, forwarder);
@@ -109,6 +109,7 @@ final class EpochIntake {
     void onFollowed(ChainSegment segment) {
         quotas.onFollowed(segment);
         disperser.onFollowed(segment);
+        acknowledger.forgetSettled();
         loneAcknowledgements.forgetSettled();
     }
 

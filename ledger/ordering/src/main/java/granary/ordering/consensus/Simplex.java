@@ -130,9 +130,9 @@ public final class Simplex {
         pool = new AcknowledgementPool(identity.verifier(), host, tree.chain());
         pressure = new BackPressure(identity.epoch(), host.clock(), tree.chain());
         pace = new HolderPace(identity.epoch());
-        demand = new AcknowledgementDemand(identity, host, activeViews, pool);
+        demand = new AcknowledgementDemand(identity, host, activeViews);
         schedule = new ProposalSchedule(pace, host.clock(), pool, demand);
-        builder = new BlockBuilder(verifier, host, pool, pressure);
+        builder = new BlockBuilder(verifier, host, pool, pressure, demand);
         validator = new ProposalValidator(verifier, host, tree, pressure, timer, probe, this::step);
         voteCollector = new VoteCollector(identity, host, checks, certificates, probe, this::onGathered, evidence -> {
             evidenceStore.keep(evidence);

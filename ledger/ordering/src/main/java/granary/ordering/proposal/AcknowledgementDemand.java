@@ -11,13 +11,12 @@ import granary.protocol.genesis.ProtocolVersions;
 import granary.protocol.message.StorageMessage.DeferAcknowledgements;
 import granary.protocol.port.Host;
 import granary.protocol.port.NodeIdentity;
-import java.util.Set;
 import java.util.stream.LongStream;
 
 /**
  * Asks the holders for their acknowledgements only while this orderer needs them. A leader always does. A voter needs them to
  * tell whether an idle ledger has work, and to bill lanes when room in the certificate is scarce. So it does without them while the
- * ledger is <b>calm</b>: block after block comes on time with batches and room to spare, and nothing waits for long. See journal/deferred-acknowledgements.md.
+ * ledger is <b>calm</b>: block after block comes on time with batches and room to spare. See journal/deferred-acknowledgements.md.
  */
 public final class AcknowledgementDemand {
     /**
@@ -29,20 +28,21 @@ public final class AcknowledgementDemand {
     /** It has them deferred only if its turn is further away than this, since the two requests cost as much as two views' worth. */
     private static final int LEAST_VIEWS_AWAY = 8;
 
+    /** A calm block has at most this part of the largest certificate's size. Lanes that flood fill a third, and one batch more. */
+    private static final int CALM_BLOCK_PERCENT = 60;
+
     private final NodeId self;
     private final Epoch epoch;
     private final Host host;
     private final ActiveViews views;
-    private final AcknowledgementPool pool;
     private long calmBlocks;
     private boolean deferred;
 
-    public AcknowledgementDemand(NodeIdentity identity, Host host, ActiveViews views, AcknowledgementPool pool) {
+    public AcknowledgementDemand(NodeIdentity identity, Host host, ActiveViews views) {
         self = identity.self();
         epoch = identity.epoch();
         this.host = host;
         this.views = views;
-        this.pool = pool;
     }
 
     boolean isDeferred() {
@@ -57,12 +57,11 @@ public final class AcknowledgementDemand {
         Block block = viewState.proposal == null ? null : viewState.proposal.block();
         boolean isCalm = block != null
                 && !block.isEmpty()
-                && block.bytes() <= AvailabilityCertificate.maxBytes(epoch.storage()) / 3;
+                && block.bytes() <= AvailabilityCertificate.maxBytes(epoch.storage()) * CALM_BLOCK_PERCENT / 100;
         calmBlocks = isCalm ? calmBlocks + 1 : 0;
         defer(epoch.version() >= ProtocolVersions.THIRD
                 && calmBlocks > epoch.ordering().faults()
-                && !leadsWithin(deferred ? VIEWS_AHEAD : LEAST_VIEWS_AWAY)
-                && !hasOverdueBatch());
+                && !leadsWithin(deferred ? VIEWS_AHEAD : LEAST_VIEWS_AWAY));
     }
 
     /** This node's turn also comes nearer through views that fail. */
@@ -89,12 +88,5 @@ public final class AcknowledgementDemand {
         long view = views.current().view;
         return LongStream.rangeClosed(view, view + ahead)
                 .anyMatch(soon -> views.near(soon).orElseThrow().leader.equals(self));
-    }
-
-    /** Acknowledgements that name such a batch stay of use, and would otherwise all come at once just before this node's turn. */
-    private boolean hasOverdueBatch() {
-        return pool.namedSince(Set.of()).stream()
-                .anyMatch(namedMillis -> host.clock().steadyMillis() - namedMillis
-                        > epoch.timing().receiptDeadlineMillis());
     }
 }

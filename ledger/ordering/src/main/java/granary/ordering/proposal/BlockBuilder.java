@@ -28,6 +28,7 @@ public final class BlockBuilder {
     private final Host host;
     private final AcknowledgementPool pool;
     private final BackPressure pressure;
+    private final AcknowledgementDemand demand;
     private final KnownForgers forgers = new KnownForgers();
     private final LaneUsage usage = new LaneUsage();
     private final RoomReservations room;
@@ -38,7 +39,13 @@ public final class BlockBuilder {
 
     public record ReadyOpening(Block block, ReadySignatures ready) {}
 
-    public BlockBuilder(Verifier verifier, Host host, AcknowledgementPool pool, BackPressure pressure) {
+    public BlockBuilder(
+            Verifier verifier,
+            Host host,
+            AcknowledgementPool pool,
+            BackPressure pressure,
+            AcknowledgementDemand demand) {
+        this.demand = demand;
         this.verifier = verifier;
         this.host = host;
         this.pool = pool;
@@ -65,7 +72,8 @@ public final class BlockBuilder {
 
     /**
      * Gives out places in each view, and again while a view lasts, so that a batch is priced with the others of its tick.
-     * For those that prove dear, it asks for cheaper acknowledgements.
+     * For those that prove dear, it asks for cheaper acknowledgements. Neither is needed while room is not scarce and
+     * this node's turn is far off.
      */
     public void givePlaces(Ancestry.Known tip, long view) {
         long nowMillis = host.clock().steadyMillis();
@@ -74,6 +82,9 @@ public final class BlockBuilder {
             placedView = view;
             placedMillis = nowMillis;
             limit.observe(tip, view);
+            if (demand.isDeferred()) {
+                return;
+            }
             List<AcknowledgementPool.Entry> waiting = waitingAt(tip, timeAfter(tip));
             CertificatePrices prices = pricesAmong(waiting);
             room.givePlaces(waiting, prices, nowMillis);

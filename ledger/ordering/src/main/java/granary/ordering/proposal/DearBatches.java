@@ -3,6 +3,7 @@ package granary.ordering.proposal;
 import granary.protocol.certificate.AvailabilityCertificate;
 import granary.protocol.certificate.BatchHeader;
 import granary.protocol.certificate.CertificateBuilder.Part;
+import granary.protocol.chain.Block;
 import granary.protocol.chain.BlockBudget;
 import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.MemberId;
@@ -123,7 +124,7 @@ final class DearBatches {
         reviews.values()
                 .removeIf(review ->
                         nowMillis - review.sinceMillis >= epoch.timing().receiptDeadlineMillis());
-        List<Review> dear = dearAmong(waiting, prices.unshared(), nowMillis);
+        List<Review> dear = dearAmong(withoutHoards(waiting), prices.unshared(), nowMillis);
         giveTurns(dear, nowMillis);
         var byHolder = new TreeMap<Integer, List<BatchHeader>>();
         for (Review review : dear) {
@@ -133,6 +134,19 @@ final class DearBatches {
             }
         }
         byHolder.forEach((holder, batches) -> ask(NodeId.storage(holder), batches));
+    }
+
+    /** A member with more waiting than a client's whole send window waits for weight, which no answer would give it. */
+    private List<AcknowledgementPool.Entry> withoutHoards(List<AcknowledgementPool.Entry> waiting) {
+        var weights = new HashMap<Principal, Integer>();
+        waiting.forEach(entry ->
+                weights.merge(entry.header().disperser(), entry.header().weight(), Integer::sum));
+        weights.entrySet()
+                .removeIf(lane ->
+                        lane.getKey() instanceof NodeId || lane.getValue() <= Block.maxWeight(epoch.capacity()));
+        return waiting.stream()
+                .filter(entry -> !weights.containsKey(entry.header().disperser()))
+                .toList();
     }
 
     /** No other batch is counted on to share the price, because that one may be a liar's, or may be left out. */

@@ -38,6 +38,18 @@ class DeferredAcknowledgementsTest {
     }
 
     @Test
+    void aBatchThatIsNeverCertifiedDoesNotEndTheCalm() {
+        cluster.holder(0)
+                .sendToAll(
+                        cluster.world.genesis().ordering().nodes(),
+                        cluster.batches.acknowledged(0, List.of(cluster.batches.next(4))));
+
+        cluster.world.runFor(2000);
+
+        assertThat(deferring).hasSizeGreaterThan(20);
+    }
+
+    @Test
     void noneDoesOnAnIdleLedgerAndNoLeaderIsSkippedOnTheWayThere() {
         cluster.stopLoad();
         cluster.world.runFor(3000);

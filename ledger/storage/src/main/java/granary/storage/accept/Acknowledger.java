@@ -24,6 +24,7 @@ import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /**
  * Signs acknowledgements for pieces that are on disk, and resends them to the orderers until their batches are ordered
@@ -33,6 +34,12 @@ public final class Acknowledger {
     /** A deferral lapses after this long, in case the message that called it off was lost. An orderer normally leads sooner. */
     private static final long MAX_DEFERRAL_MILLIS = 10_000;
 
+    /**
+     * The batches of lanes that have a backlog are acknowledged together, once in so many ticks. An acknowledgement that names one
+     * stays of use for long, so every orderer is sent it in the end. See journal/backlogged-lanes.md.
+     */
+    private static final int BACKLOG_TICKS = 5;
+
     /** An acknowledgement with batches that the chain has not yet ordered or passed, as far as this node knows. */
     private record Outstanding(Acknowledgement signed, List<BatchKey> keys, long sentMillis) {}
 
@@ -40,10 +47,11 @@ public final class Acknowledger {
     private final Host host;
     private final PieceStore pieceStore;
     private final StorageReadiness readiness;
+    private final LaneQuotas quotas;
     private final LoneAcknowledgements loneAcknowledgements;
     private final List<NodeId> orderers;
 
-    /** Durable pieces that wait until this node may sign. */
+    /** Durable pieces that wait until this node may sign, or for the turn of the lanes that have a backlog. */
     private final List<SignedHeader> unsigned = new ArrayList<>();
 
     /** The acknowledgements that may need resending, with the least recently sent first. */
@@ -54,6 +62,7 @@ public final class Acknowledger {
 
     private boolean toldHalfPace;
     private boolean ticking;
+    private long backlogTurn = Long.MIN_VALUE;
     private long settledMillis = Long.MIN_VALUE / 2;
     private long resentMillis = Long.MIN_VALUE / 2;
 
@@ -62,11 +71,13 @@ public final class Acknowledger {
             Host host,
             PieceStore pieceStore,
             StorageReadiness readiness,
+            LaneQuotas quotas,
             LoneAcknowledgements loneAcknowledgements) {
         this.identity = identity;
         this.host = host;
         this.pieceStore = pieceStore;
         this.readiness = readiness;
+        this.quotas = quotas;
         this.loneAcknowledgements = loneAcknowledgements;
         orderers = identity.epoch().ordering().nodes();
     }
@@ -80,7 +91,6 @@ public final class Acknowledger {
     /** An orderer that has just connected may have missed or forgotten any outstanding acknowledgement. */
     public void onConnected(NodeId orderer) {
         deferredSinceMillis.remove(orderer);
-        outstanding.removeIf(this::isSettled);
         outstanding.forEach(sent -> host.network().send(orderer, messageOf(sent.signed())));
     }
 
@@ -93,7 +103,6 @@ public final class Acknowledger {
         if (sinceMillis != null) {
             outstanding.reversed().stream()
                     .takeWhile(sent -> sent.sentMillis() >= sinceMillis)
-                    .filter(sent -> !isSettled(sent))
                     .toList()
                     .reversed()
                     .forEach(sent -> host.network().send(orderer, messageOf(sent.signed())));
@@ -116,24 +125,44 @@ public final class Acknowledger {
                             (SignedHeader signed) -> signed.header().cutMillis())
                     .thenComparing(signed -> signed.header().root()));
             endLapsedDeferrals();
-            while (!unsigned.isEmpty()) {
+            while (!unsigned.stream().allMatch(this::isOfBacklog)) {
                 sign(takeOneOfEachLane());
             }
         }
     }
 
+    /** Turns follow the wall clock, so that holders mostly sign the same lists. */
+    private void signBacklogIfDue() {
+        long turn = TickPhase.CUT.tickAt(
+                host.clock().wallMillis(),
+                BACKLOG_TICKS * identity.epoch().timing().tickMillis());
+        if (turn != backlogTurn && readiness.maySign()) {
+            backlogTurn = turn;
+            while (!unsigned.isEmpty()) {
+                sign(take(_ -> true));
+            }
+        }
+    }
+
+    private boolean isOfBacklog(SignedHeader signed) {
+        return quotas.givesWay(signed.header().disperser());
+    }
+
     /**
-     * An acknowledgement names at most one batch of each lane, because a certificate must carry every id that its
+     * A prompt acknowledgement names at most one batch of each lane, because a certificate must carry every id that its
      * acknowledgements name. This bounds what a lane that sends each holder different junk can add to the certificate
      * of another lane's batch.
      */
     private SortedMap<Hash, SignedHeader> takeOneOfEachLane() {
         var lanes = new HashSet<Principal>();
+        return take(signed -> !isOfBacklog(signed) && lanes.add(signed.header().disperser()));
+    }
+
+    private SortedMap<Hash, SignedHeader> take(Predicate<SignedHeader> belongs) {
         var taken = new TreeMap<Hash, SignedHeader>();
         for (Iterator<SignedHeader> each = unsigned.iterator(); each.hasNext(); ) {
             SignedHeader signed = each.next();
-            if (taken.size() < Acknowledgement.MAX_BATCHES
-                    && lanes.add(signed.header().disperser())) {
+            if (taken.size() < Acknowledgement.MAX_BATCHES && belongs.test(signed)) {
                 taken.put(signed.header().id(), signed);
                 each.remove();
             }
@@ -180,6 +209,7 @@ public final class Acknowledger {
             TickPhase.ACKNOWLEDGE.schedule(identity.epoch().timing().tickMillis(), host.clock(), () -> {
                 ticking = false;
                 signIfAllowed();
+                signBacklogIfDue();
                 resendOneIfOverdue();
                 keepTicking();
             });
@@ -189,23 +219,32 @@ public final class Acknowledger {
     /**
      * At most one is resent in a tick, so that no outage or junk can more than double the orderers' traffic. While other
      * batches are being ordered, an overdue one most likely waits its turn, and only one is resent in a deadline.
+     * For lanes that have a backlog it is one in four deadlines.
      */
     private void resendOneIfOverdue() {
         long nowMillis = host.clock().steadyMillis();
-        while (!outstanding.isEmpty() && isSettled(outstanding.getFirst())) {
-            outstanding.remove();
-            settledMillis = nowMillis;
-        }
         // This node follows the chain at a relaxed pace, and hears of a block about one deadline after the client.
         long overdueMillis = 2 * identity.epoch().timing().receiptDeadlineMillis();
-        boolean pausing = nowMillis - settledMillis < overdueMillis && nowMillis - resentMillis < overdueMillis / 2;
-        if (!pausing
-                && !outstanding.isEmpty()
-                && nowMillis - outstanding.getFirst().sentMillis() >= overdueMillis) {
+        if (outstanding.isEmpty() || nowMillis - outstanding.getFirst().sentMillis() < overdueMillis) {
+            return;
+        }
+        long pauseMillis = isOfBacklog(outstanding.getFirst()) ? 2 * overdueMillis : overdueMillis / 2;
+        if (nowMillis - settledMillis >= overdueMillis || nowMillis - resentMillis >= pauseMillis) {
             resentMillis = nowMillis;
             Outstanding overdue = outstanding.remove();
             host.monitor().count("acknowledgements_resent", 1);
             send(orderers, overdue.signed(), overdue.keys());
+        }
+    }
+
+    private boolean isOfBacklog(Outstanding sent) {
+        return sent.signed().batches().stream().anyMatch(this::isOfBacklog);
+    }
+
+    /** Forgets the acknowledgements whose batches the chain has all ordered or passed. */
+    public void forgetSettled() {
+        if (outstanding.removeIf(this::isSettled)) {
+            settledMillis = host.clock().steadyMillis();
         }
     }
 

@@ -18,6 +18,7 @@ import granary.storage.store.BatchKey;
 import granary.storage.store.PieceStore;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -43,8 +44,17 @@ public final class LaneQuotas {
     /** A lane may also have as much forwarded as was ordered in about this much of the ledger's busy time. */
     private static final long RECENT_MILLIS = 2000;
 
+    /** A batch has been passed over once f blocks and this many more have come without it. Those cover a holder's lag. */
+    private static final int PASSING_BLOCKS = 15;
+
+    /**
+     * A lane has a backlog from when this many of its batches have been passed over. A member within its reservation has none,
+     * since the first honest leader takes its batches.
+     */
+    private static final int BACKLOG_BATCHES = 8;
+
     /** A batch that counts against its lane until it is ordered, or the chain has passed that time. */
-    private record Unordered(int weight, long untilMillis) {}
+    private record Unordered(int weight, long untilMillis, long takenAtHeight) {}
 
     private static final class Quota {
         final Map<BatchKey, Unordered> unordered = new HashMap<>();
@@ -58,6 +68,8 @@ public final class LaneQuotas {
         BatchHeader voidBatch;
 
         int unorderedWeight;
+        boolean isPassedOver;
+        long sendingUntilMillis = Long.MIN_VALUE;
 
         /** The lane's ordered weight, of which the older part has decayed. */
         long recentWeight;
@@ -114,6 +126,8 @@ public final class LaneQuotas {
 
     void charge(BatchKey key, BatchHeader header) {
         count(key, header);
+        of(header.disperser()).sendingUntilMillis =
+                clock.steadyMillis() + epoch.timing().receiptDeadlineMillis();
         if (isThin(header)) {
             of(header.disperser()).thinBatches.spend(1, clock.steadyMillis());
         }
@@ -127,6 +141,22 @@ public final class LaneQuotas {
 
     boolean counts(BatchKey key, BatchHeader header) {
         return of(header.disperser()).unordered.containsKey(key);
+    }
+
+    /** Whether the lane's next batches are in no hurry, while other lanes' are. */
+    boolean givesWay(Principal lane) {
+        long nowMillis = clock.steadyMillis();
+        return hasBacklog(of(lane))
+                && byLane.values().stream()
+                        .anyMatch(other -> nowMillis < other.sendingUntilMillis && !hasBacklog(other));
+    }
+
+    /**
+     * Either ordering has long been leaving the lane's batches out, or more of them wait than an honest client's whole send
+     * window, besides those that this node may not yet know to be ordered.
+     */
+    private boolean hasBacklog(Quota quota) {
+        return quota.isPassedOver || quota.unorderedWeight > Block.maxWeight(epoch.capacity()) + quota.recentWeight;
     }
 
     int unorderedBatches(Principal lane) {
@@ -168,12 +198,17 @@ public final class LaneQuotas {
         recentWeightOfAll =
                 byLane.values().stream().mapToLong(quota -> quota.recentWeight).sum();
         long chainMillis = segment.last().timeMillis();
+        long passedHeight = segment.last().height() - epoch.ordering().faults() - PASSING_BLOCKS;
         for (Quota quota : byLane.values()) {
-            quota.unordered.entrySet().stream()
-                    .filter(batch -> batch.getValue().untilMillis() < chainMillis)
-                    .map(Map.Entry::getKey)
-                    .toList()
-                    .forEach(quota::release);
+            int passedOver = 0;
+            for (Map.Entry<BatchKey, Unordered> batch : List.copyOf(quota.unordered.entrySet())) {
+                if (batch.getValue().untilMillis() < chainMillis) {
+                    quota.release(batch.getKey());
+                } else if (batch.getValue().takenAtHeight() < passedHeight) {
+                    passedOver++;
+                }
+            }
+            quota.isPassedOver = passedOver >= BACKLOG_BATCHES;
         }
     }
 
@@ -212,7 +247,12 @@ public final class LaneQuotas {
         long lifetimeEndMillis =
                 pieceStore.followed().timeMillis() + epoch.timing().batchLifetimeMillis();
         Quota quota = of(header.disperser());
-        quota.unordered.put(key, new Unordered(header.weight(), Math.max(header.expiryMillis(), lifetimeEndMillis)));
+        quota.unordered.put(
+                key,
+                new Unordered(
+                        header.weight(),
+                        Math.max(header.expiryMillis(), lifetimeEndMillis),
+                        pieceStore.followed().height()));
         quota.unorderedWeight += header.weight();
     }
 

@@ -32,6 +32,7 @@ import java.util.stream.Collectors;
  * Receives pieces from dispersers and stores them. Once a tick it checks their headers' signatures together, syncs them
  * in one write, and only then has them acknowledged: that signature is a promise to serve each piece after any crash.
  * It does so when the last of the {@link ExpectedLanes} has sent its piece, and at the tick's deadline for any others.
+ * The pieces of a lane that has a backlog wait up to two ticks, to share other lanes' sync.
  */
 public final class PieceReceiver {
     /** Pieces of this size in all do not wait for the tick, since more could not be forwarded at once. Only a small committee has such large ones. */
@@ -51,6 +52,7 @@ public final class PieceReceiver {
     private final ExpectedLanes expectedLanes = new ExpectedLanes();
     private Clock.Timer deadline = Clock.Timer.NONE;
     private int waitingBytes;
+    private boolean hasPromptArrival;
 
     public PieceReceiver(
             NodeIdentity identity,
@@ -101,17 +103,22 @@ public final class PieceReceiver {
     private void take(Peer sender, BatchKey key, Store store) {
         boolean atHalfPace = host.workers().isCrowded();
         long tickMillis = (atHalfPace ? 2 : 1) * identity.epoch().timing().tickMillis();
-        if (arrivals.isEmpty()) {
-            deadline = TickPhase.ACKNOWLEDGE.schedule(tickMillis, host.clock(), this::onTick);
-        }
         BatchHeader header = store.signedHeader().header();
+        boolean isPrompt = !quotas.givesWay(header.disperser());
+        if (isPrompt && !hasPromptArrival) {
+            hasPromptArrival = true;
+            deadline.cancel();
+            deadline = TickPhase.ACKNOWLEDGE.schedule(tickMillis, host.clock(), this::onTick);
+        } else if (arrivals.isEmpty()) {
+            deadline = host.clock().after(2 * tickMillis, this::onTick);
+        }
         quotas.charge(key, header);
         waitingBytes += store.piece().data().length();
         arrivals.add(new Arrival(sender, key, store, forwarder.admits(header.disperser())));
         long tick = TickPhase.ACKNOWLEDGE.tickAt(host.clock().wallMillis(), tickMillis);
         // At half pace a full batch waits for the tick, and the rest of its lane's transactions follow it.
         boolean moreFollows = atHalfPace && header.weight() > BatchHeader.MAX_WEIGHT * 15 / 16;
-        if ((!moreFollows && expectedLanes.completes(sender, tick)) || waitingBytes >= MAX_WAITING_BYTES) {
+        if ((isPrompt && !moreFollows && expectedLanes.completes(sender, tick)) || waitingBytes >= MAX_WAITING_BYTES) {
             deadline.cancel();
             onTick();
         }
@@ -152,6 +159,7 @@ public final class PieceReceiver {
                 .toList();
         arrivals.clear();
         waitingBytes = 0;
+        hasPromptArrival = false;
         Iterator<Verdict<SignedHeader>> verdicts = identity.verifier()
                 .storage()
                 .headers(fresh.stream()

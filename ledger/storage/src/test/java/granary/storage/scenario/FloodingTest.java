@@ -21,6 +21,8 @@ import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a holder takes from a lane whose batches are never ordered, and what that costs the other lanes. */
 class FloodingTest {
@@ -154,6 +156,36 @@ class FloodingTest {
         assertThat(layer.chain.orderers().getFirst().received(Acknowledged.class))
                 .map(message -> message.acknowledgement().batches().size())
                 .containsExactlyInAnyOrder(4, 1, 1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLaneWithABacklogIsAcknowledgedApartTwiceASecondAndDelaysNoOther(boolean fullBatches) {
+        StorageLayer layer = withLongLifetime();
+        BatchCode.Coded junk = fullBatches ? full(layer) : HandCut.of(layer, 0).coded();
+        var flooded = new ArrayList<HandCut>();
+        int firstCounted = fullBatches ? 18 : 49;
+
+        for (int tick = 0; tick < firstCounted + 15; tick++) {
+            flooded.add(HandCut.in(layer, FLOODER, junk));
+            flooded.getLast().sendTo(List.of(layer.node(1)));
+            HandCut honest = HandCut.in(layer, new MemberId(0));
+            honest.sendTo(layer.honest());
+            layer.world.runFor(100);
+            layer.world.runUntil(() -> honest.promises().size() == 3, 20);
+            layer.chain.see(honest.certify(List.of()));
+        }
+        layer.world.runFor(700);
+
+        assertThat(flooded).allMatch(batch -> batch.wasSignedBy(layer.node(1)));
+        assertThat(flooded.subList(firstCounted, flooded.size()).stream()
+                        .map(batch ->
+                                batch.promises().get(layer.node(1).id().index()).ids())
+                        .distinct())
+                .hasSizeBetween(3, 4)
+                .allMatch(ids -> ids.stream()
+                        .allMatch(id -> flooded.stream()
+                                .anyMatch(batch -> batch.header().id().equals(id))));
     }
 
     @Test
