@@ -142,7 +142,7 @@ public final class ClientMachine implements Machine {
         lifelongHost = host;
         networkTag = TransactionBody.networkTag(verifier.epoch());
         peerHealth = new PeerHealth(host);
-        ledger = new LedgerClock(host.clock());
+        ledger = new LedgerClock(host.clock(), verifier.epoch().timing());
         clockCheck = new ClockCheck(host.clock());
         calls = new OpenCalls(host.clock(), verifier.epoch());
         beginEpoch(Optional.empty());
@@ -443,16 +443,16 @@ public final class ClientMachine implements Machine {
         }
     }
 
-    /** Apart from a disperser's reports, an honest holder says so little that all of it can count as unwanted. It is acted on all the same. */
+    /** Apart from a disperser's replies, an honest holder says so little that all of it can count as unwanted. It is acted on all the same. */
     private void fromHolder(NodeId holder, Message message) {
-        if (message instanceof ClientMessage.Ordered report && outbox.onOrdered(holder, report)) {
+        if (message instanceof ClientMessage.SubmitReply reply && outbox.onReply(holder, reply)) {
             return;
         }
         host.network().unwanted(holder);
         switch (message) {
             case PiecesWanted wanted -> sender.onWanted(holder, wanted);
             case LaneShared report -> sender.onShared(holder, report);
-            case ClientMessage.Ordered _ -> {}
+            case ClientMessage.SubmitReply _ -> {}
             case LaneSuspended _ -> sender.onSuspended(holder);
             default -> peerHealth.ban(holder, Fault.UNEXPECTED_MESSAGE);
         }

@@ -2,6 +2,8 @@ package granary.client.peer;
 
 import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.Timing;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import granary.protocol.port.Clock;
 import granary.protocol.state.Seal;
 import granary.protocol.verify.Verified;
@@ -48,8 +50,12 @@ public final class LedgerClock {
 
     private long lagMillis;
 
-    public LedgerClock(Clock clock) {
+    private final OrderingProgress progress;
+    private @Nullable Seal highest;
+
+    public LedgerClock(Clock clock, Timing timing) {
         this.clock = clock;
+        progress = new OrderingProgress(timing);
     }
 
     /** Forgets the seals so far if the opening block shows that retired keys made one up. */
@@ -73,14 +79,20 @@ public final class LedgerClock {
         followClocksSetBack(seal, offset);
         measureLag(seal, offset);
         if (!first) {
+            progress.onSeal(Objects.requireNonNull(highest), seal, lagMillis, now);
             boolean quick = (seal.timeMillis() - sealedMillis) / (seal.height() - height) <= Timing.SLOW_BLOCK_MILLIS;
             slow = !quick && !wereQuick;
             wereQuick = quick;
         }
+        highest = seal;
         height = seal.height();
         sealedMillis = seal.timeMillis();
         heardMillis = now;
         presumedMillis = NEVER;
+    }
+
+    public OrderingProgress progress() {
+        return progress;
     }
 
     public long height() {

@@ -6,6 +6,9 @@ import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionKey;
 import java.util.ArrayList;
 import java.util.List;
+import granary.protocol.codec.Bytes;
+import org.jspecify.annotations.Nullable;
+import granary.protocol.message.ClientMessage.SubmitReply;
 import java.util.stream.Stream;
 
 /**
@@ -16,11 +19,11 @@ import java.util.stream.Stream;
  * <ul>
  *   <li><b>Queued:</b> it is filled, and waits for room in the send window. Nobody is sent it or asked about it yet.
  *       It is then launched, by the shortcut if that is in use, and otherwise in the member's own lane.
- *   <li><b>By the shortcut:</b> the member's disperser has it. It goes into the own lane when the link to the disperser
- *       breaks, or its receipts are overdue, unless it only waits for executors that are overloaded.
+ *   <li><b>By the shortcut:</b> a shared disperser has it. It moves to another if that one is silent, refuses it or loses
+ *       its link. It goes into the own lane once it is overdue. If the disperser has promised to keep it, it is overdue only when the ledger has gone on without it.
  *   <li><b>In the own lane:</b> the client has dispersed a copy itself. If that copy expires or is too early, another is
- *       made as soon as it could run. If it cannot be signed, that waits for the parcel's next deadline. The {@link ShortcutChoice} says when the disperser is
- *       handed the parcel as well.
+ *       made as soon as it could run. If it cannot be signed, that waits for the parcel's next deadline. If it is stuck, a
+ *       disperser is handed the parcel as well.
  * </ul>
  */
 public final class Parcel {
@@ -33,15 +36,19 @@ public final class Parcel {
     /** Whether the shortcut was in use when the parcel was launched. */
     boolean byShortcut;
 
-    /** When the member's disperser was last handed the parcel. */
+    /** The shared disperser on which the parcel relies. It is null once the client has turned to the own lane. */
+    DisperserChoice.@Nullable Candidate disperser;
+
+    /** When a disperser was last handed the parcel. */
     long handedMillis = LedgerClock.NEVER;
 
-    /** The height by which the disperser says that it had all of the parcel ordered, or 0 until it does. */
-    long reportedHeight;
+    /** What that disperser has said that it does with the parcel, if anything. */
+    SubmitReply.@Nullable Intent intent;
 
-    long reportedMillis;
+    /** Whether the parcel has left a silent disperser for another, which it does only once. */
+    boolean hedged;
 
-    /** When the parcel was last chosen for a trial of the disperser. */
+    /** When the parcel was last chosen for a trial of the shortcut. */
     long triedMillis = LedgerClock.NEVER;
 
     /** Whether a copy in the member's own lane may still be ordered. */
@@ -59,12 +66,6 @@ public final class Parcel {
 
     /** No open transaction's window closes before this ledger time. */
     long firstClosesMillis = Long.MAX_VALUE;
-
-    /** The estimate of the ledger's time when a copy of the parcel was last due. */
-    long lateLedgerMillis = Long.MAX_VALUE;
-
-    /** The time of the latest block that is known to have run some of the parcel. */
-    long lastBlockMillis = LedgerClock.NEVER;
 
     final ReceiptWatcher.Progress watching = new ReceiptWatcher.Progress();
 
@@ -104,6 +105,10 @@ public final class Parcel {
         return openOnceLaunched().toList();
     }
 
+    static List<Bytes> bytesOf(List<PendingTransaction> contents) {
+        return contents.stream().map(pending -> pending.transaction.bytes()).toList();
+    }
+
     List<TransactionKey> openKeys() {
         return openOnceLaunched().map(PendingTransaction::key).toList();
     }
@@ -129,6 +134,10 @@ public final class Parcel {
 
     long callerDeadlineMillis() {
         return callerDeadlineMillis;
+    }
+
+    boolean isPromised() {
+        return disperser != null && intent == SubmitReply.Intent.PROMISED;
     }
 
     boolean isLaunched() {

@@ -53,7 +53,12 @@ public final class ReceiptWatcher {
         /** When a quorum was first asked about the parcel's sample. */
         private long sampledMillis = Long.MAX_VALUE;
 
+        private long widenedMillis = Long.MAX_VALUE;
         private boolean sampleDue;
+
+        /** The parcel is about to be copied, which costs more than a sample beyond the rate. */
+        private boolean sampleUrgent;
+
         private boolean widened;
         private boolean closing;
     }
@@ -104,20 +109,20 @@ public final class ReceiptWatcher {
         }
     }
 
-    boolean isLinkFull() {
-        return link.isFull();
-    }
-
     /** A later parcel needs no review until it is late. */
     long newestSavedParcel() {
         return newestSavedParcel;
     }
 
-    /** Whether an honest executor had an open watch by that time, and so was sending each seal as soon as it could. */
-    boolean quorumWatchedAt(List<Parcel> launched, long atMillis) {
-        return launched.stream()
-                .anyMatch(parcel -> parcel.number > newestSavedParcel
-                        && parcel.watching.sampledMillis <= atMillis - 2 * delayMillis);
+    /**
+     * Whether a quorum, so an honest executor too, has had time to show the results that a late parcel lacks. The highest
+     * seal may have come from an executor that is ahead of the parcel's own. A quorum that has not been asked is asked now.
+     */
+    boolean hasSearched(Parcel parcel, long lagMillis) {
+        Progress progress = parcel.watching;
+        progress.sampleUrgent = progress.sampledMillis == Long.MAX_VALUE;
+        long askedMillis = progress.firstSavedMillis == Long.MAX_VALUE ? progress.sampledMillis : progress.widenedMillis;
+        return host.clock().steadyMillis() - 2 * delayMillis - lagMillis >= askedMillis;
     }
 
     void review(List<Parcel> launched, boolean congested) {
@@ -131,7 +136,8 @@ public final class ReceiptWatcher {
                 progress.firstSavedMillis = Math.min(progress.firstSavedMillis, nowMillis);
             }
             widenIfHidden(parcel, patienceMillis);
-            if (progress.sampleDue && !progress.widened && samples.waitMillis(nowMillis) == 0) {
+            if (!progress.widened && (progress.sampleUrgent || (progress.sampleDue && samples.waitMillis(nowMillis) == 0))) {
+                progress.sampleUrgent = false;
                 progress.sampleDue = false;
                 progress.sampledMillis = Math.min(progress.sampledMillis, nowMillis);
                 samples.spend(sampleCost, nowMillis);
@@ -158,6 +164,7 @@ public final class ReceiptWatcher {
                 && !progress.widened
                 && host.clock().steadyMillis() - patienceMillis >= progress.firstSavedMillis) {
             progress.widened = true;
+            progress.widenedMillis = host.clock().steadyMillis();
             host.monitor().count("client.watches_widened", 1);
             List<NodeId> quorum = sparingReads(executors.quorum());
             addWatchers(parcel, quorum);

@@ -21,10 +21,9 @@ import java.util.Optional;
 import java.util.function.BiConsumer;
 
 /**
- * Sends a client's transactions to its assigned storage node to be batched, and retries by dispersing them itself when
- * their receipts are late. A parcel goes to the member's disperser while that shortcut is in use. If its receipts are
- * then late, or the link breaks, the client disperses it in the member's own lane, which depends on no single node. It
- * makes no further copy until the chain has passed the last one's expiry.
+ * Gets a client's parcels into batches. A parcel goes by the {@link Shortcut} while that is open. If it fails there, the client
+ * disperses it in the member's own lane, which depends on no single node. It makes no further copy until the chain has
+ * passed the last one's expiry.
  */
 public final class RetryingSender implements Disperser.Owner {
     /**
@@ -43,7 +42,7 @@ public final class RetryingSender implements Disperser.Owner {
         Copy(Parcel parcel) {
             this.parcel = parcel;
             contents = parcel.open();
-            transactions = bytesOf(contents);
+            transactions = Parcel.bytesOf(contents);
         }
 
         @Override
@@ -87,7 +86,7 @@ public final class RetryingSender implements Disperser.Owner {
         public void unsigned() {
             if (!ended) {
                 end(Long.MAX_VALUE);
-                handToDisperser(parcel);
+                shortcut.offerAsLastResort(parcel);
             }
         }
 
@@ -104,9 +103,8 @@ public final class RetryingSender implements Disperser.Owner {
 
     private final int member;
     private final Host host;
-    private final PeerHealth peerHealth;
     private final LedgerClock ledger;
-    private final Optional<NodeId> shared;
+    private final Shortcut shortcut;
     private final Disperser own;
     private final LaneShare share;
     private final BiConsumer<PendingTransaction, Fault> invalid;
@@ -124,9 +122,6 @@ public final class RetryingSender implements Disperser.Owner {
     private boolean hasLeftShortcut;
     private long lastByShortcutMillis = LedgerClock.NEVER;
 
-    /** How many more parcels the disperser has been handed than it has reported. */
-    private long unreported;
-
     public RetryingSender(
             Verifier verifier,
             int member,
@@ -137,14 +132,13 @@ public final class RetryingSender implements Disperser.Owner {
             BiConsumer<PendingTransaction, Fault> invalid) {
         this.member = member;
         this.host = host;
-        this.peerHealth = peerHealth;
         this.ledger = ledger;
         this.invalid = invalid;
         timing = verifier.epoch().timing();
         storageFaults = verifier.epoch().storage().faults();
         suspendedUntilMillis = new long[verifier.epoch().storage().size()];
         Arrays.fill(suspendedUntilMillis, Long.MIN_VALUE);
-        shared = verifier.epoch().disperserOf(member);
+        shortcut = new Shortcut(verifier.epoch(), member, host, peerHealth, ledger, this::sendInOwnLane);
         share = new LaneShare(verifier.epoch(), host);
         own = new Disperser(new MemberId(member), memberKey, verifier, host, TICKS_PER_BATCH, this);
     }
@@ -154,24 +148,24 @@ public final class RetryingSender implements Disperser.Owner {
     }
 
     @Override
-    public boolean isCongested() {
+    public boolean offersSeldom() {
         return congested;
     }
 
-    /** Whether the link to the disperser is up, and too full to be sure of carrying another parcel. */
-    boolean isShortcutFull() {
-        return shared.isPresent()
-                && peerHealth.isUsable(shared.get())
-                && !host.network().hasRoom(shared.get());
+    Shortcut shortcut() {
+        return shortcut;
     }
 
     void send(Parcel parcel) {
+        parcel.byShortcut = shortcut.offer(parcel);
         hasLeftShortcut = !parcel.byShortcut;
-        if (parcel.byShortcut && shared.isPresent()) {
+        if (parcel.byShortcut) {
             lastByShortcutMillis = host.clock().steadyMillis();
+        } else if (isSuspended()) {
+            shortcut.offerAsLastResort(parcel);
+        } else {
+            sendInOwnLane(parcel);
         }
-        shared.filter(disperser -> (parcel.byShortcut || isSuspended()) && peerHealth.isUsable(disperser))
-                .ifPresentOrElse(disperser -> submit(parcel, disperser), () -> sendInOwnLane(parcel));
     }
 
     /** Retries a late parcel. Even a suspended lane gets a copy, which makes the holders renew their reports. */
@@ -179,7 +173,9 @@ public final class RetryingSender implements Disperser.Owner {
         freshSealDueMillis = Math.min(freshSealDueMillis, host.clock().steadyMillis() + 2 * timing.delayMillis());
         parcel.nextCopyLedgerMillis = Long.MIN_VALUE;
         sendCopyIfDue(parcel);
-        shared.filter(_ -> isSuspended()).ifPresent(disperser -> submit(parcel, disperser));
+        if (isSuspended()) {
+            shortcut.offerAsLastResort(parcel);
+        }
     }
 
     /** No later parcel needs a copy before its deadline. */
@@ -202,17 +198,6 @@ public final class RetryingSender implements Disperser.Owner {
         return freshSealDueMillis != Long.MAX_VALUE
                 && host.clock().steadyMillis() < freshSealDueMillis
                 && host.clock().wallMillis() - ledger.estimateMillis() > timing.batchLifetimeMillis() / 2;
-    }
-
-    void handToDisperser(Parcel parcel) {
-        shared.ifPresent(disperser -> submit(parcel, disperser));
-    }
-
-    /** Whether the node is the member's disperser, and owed reports of so many parcels. */
-    boolean takeReport(NodeId node, int parcels) {
-        boolean owed = shared.equals(Optional.of(node)) && parcels > 0 && parcels <= unreported;
-        unreported -= owed ? parcels : 0;
-        return owed;
     }
 
     public void onShared(NodeId holder, LaneShared report) {
@@ -247,18 +232,13 @@ public final class RetryingSender implements Disperser.Owner {
         own.onWanted(holder, wanted);
     }
 
-    /** Resends parcels to the disperser, because a new client submits before its links are up. */
     public void connected(NodeId storageNode, List<Parcel> launched) {
         own.connected(storageNode);
-        if (shared.equals(Optional.of(storageNode))) {
-            launched.stream().filter(parcel -> !parcel.inOwnLane).forEach(parcel -> submit(parcel, storageNode));
-        }
+        shortcut.connected(storageNode, launched);
     }
 
     public void disconnected(NodeId storageNode, List<Parcel> launched) {
-        if (shared.equals(Optional.of(storageNode))) {
-            launched.forEach(this::sendInOwnLane);
-        }
+        shortcut.disconnected(storageNode, launched);
     }
 
     /** The local clock may be wrong by any amount, so a batch is dated by a recent seal. Any open watch brings one. */
@@ -297,15 +277,5 @@ public final class RetryingSender implements Disperser.Owner {
     @Override
     public boolean holdsBack(int underWay, long sinceLastCutMillis) {
         return LanePace.holdsBack(share.processes(), underWay, sinceLastCutMillis, timing);
-    }
-
-    private void submit(Parcel parcel, NodeId disperser) {
-        parcel.handedMillis = host.clock().steadyMillis();
-        unreported++;
-        host.network().send(disperser, new ClientMessage.Submit(parcel.number, bytesOf(parcel.open())));
-    }
-
-    private static List<Bytes> bytesOf(List<PendingTransaction> contents) {
-        return contents.stream().map(pending -> pending.transaction.bytes()).toList();
     }
 }

@@ -30,9 +30,9 @@ import org.jspecify.annotations.Nullable;
  * transactions into parcels, sends those as the send window allows, and keeps the deadlines. A backlog waits here, not
  * in the network.
  *
- * <p>It has one rule against faults. Parcels take the <b>shortcut</b>, one disperser and one executor, until one of
- * them misses the receipt deadline. That parcel then goes in the member's own lane, which depends on no single node. The
- * {@link ShortcutChoice} says whether later ones do too.
+ * <p>Parcels take the {@link Shortcut}, and are watched at one executor. One that no disperser has promised to keep is copied into the member's
+ * own lane at the receipt deadline. A promised one is copied only once the seals show that the ledger has gone on without it, so a
+ * ledger that is late for everybody causes no copies.
  *
  * <p>The ledger is <b>congested</b> if blocks wait over a deadline to be run, or if more than a reservation's depth waits here.
  * Neither happens within the assumptions of the bound on the wait. The client then keeps less under way, and asks fewer executors.
@@ -61,7 +61,6 @@ public final class TransactionOutbox implements OpenOutcomeQueries<PendingTransa
 
     private final Timing timing;
     private final Clock clock;
-    private final Workers workers;
     private final long receiptDeadlineMillis;
     private final RetryingSender sender;
     private final ReceiptWatcher receiptWatcher;
@@ -71,7 +70,7 @@ public final class TransactionOutbox implements OpenOutcomeQueries<PendingTransa
     private final LapsedTransactions lapsedClaims;
 
     private final SendWindow window;
-    private final ShortcutChoice shortcut;
+    private final Shortcut shortcut;
     private final LedgerClock ledger;
     private final Map<UseOfId, List<PendingTransaction>> byId = new HashMap<>();
     private final TreeMap<Long, Parcel> parcels = new TreeMap<>();
@@ -82,6 +81,8 @@ public final class TransactionOutbox implements OpenOutcomeQueries<PendingTransa
     private long callersDueMillis = Long.MAX_VALUE;
     private long firstClosesMillis = Long.MAX_VALUE;
     private long sentMillis = LedgerClock.NEVER;
+    private long anyLateMillis = LedgerClock.NEVER;
+    private long reviewDueMillis;
     private boolean lingering;
     private boolean awaitingRoom;
     private boolean reviewing;
@@ -99,9 +100,8 @@ public final class TransactionOutbox implements OpenOutcomeQueries<PendingTransa
         this.lapsed = lapsed;
         this.lapsedClaims = lapsedClaims;
         clock = host.clock();
-        workers = host.workers();
         this.ledger = ledger;
-        shortcut = new ShortcutChoice(timing, ledger);
+        shortcut = sender.shortcut();
         this.window = window;
         this.sender = sender;
         this.receiptWatcher = receiptWatcher;
@@ -145,7 +145,7 @@ public final class TransactionOutbox implements OpenOutcomeQueries<PendingTransa
     @Override
     public void saved(PendingTransaction pending, Answer.Saved answer, NodeId executor) {
         receiptWatcher.saved(pending.parcel, executor);
-        shortcut.saved(pending.parcel, answer.receipt().block().record(), clock.steadyMillis());
+        shortcut.saved(pending.parcel, clock.steadyMillis());
         releaseAll(pending, true).forEach(caller -> caller.answer().accept(answer));
     }
 
@@ -165,19 +165,9 @@ public final class TransactionOutbox implements OpenOutcomeQueries<PendingTransa
         }
     }
 
-    /** Takes the disperser's report. Returns whether that node is the member's disperser, and was handed such parcels. */
-    public boolean onOrdered(NodeId disperser, ClientMessage.Ordered report) {
-        if (!sender.takeReport(disperser, report.parcels().size())) {
-            return false;
-        }
-        if (receiptWatcher.isLinkFull()) {
-            // The shortcut would take transfers faster than this link brings their results.
-            return true;
-        }
-        report.parcels()
-                .forEach(number ->
-                        shortcut.onReported(number, parcels.get(number), report.height(), clock.steadyMillis()));
-        return true;
+    /** Returns whether that node was handed so many parcels. */
+    public boolean onReply(NodeId disperser, ClientMessage.SubmitReply reply) {
+        return shortcut.onReply(disperser, reply, parcels::get);
     }
 
     public List<Parcel> launched() {
@@ -201,11 +191,10 @@ public final class TransactionOutbox implements OpenOutcomeQueries<PendingTransa
 
     /**
      * A wide window holds more than a link does. If a disperser does not read, what it was sent earlier is late, and the waiting
-     * parcels then go straight to the own lane.
+     * parcels then go another way.
      */
     private boolean mustAwaitRoom() {
-        long nowMillis = clock.steadyMillis();
-        boolean full = window.weight() > UNPACED_WEIGHT && shortcut.isTrusted(nowMillis) && sender.isShortcutFull();
+        boolean full = window.weight() > UNPACED_WEIGHT && shortcut.isFull();
         if (full && !awaitingRoom) {
             awaitingRoom = true;
             clock.after(GATHER_MILLIS, () -> {
@@ -226,10 +215,9 @@ public final class TransactionOutbox implements OpenOutcomeQueries<PendingTransa
         parcel.launchedMillis = sentMillis;
         window.add(parcel.openWeight());
         queuedWeight -= parcel.openWeight();
-        shortcut.route(parcel, sentMillis);
         sender.send(parcel);
         // A trial of the disperser must not fail for a fault of the member's own executor.
-        receiptWatcher.begin(parcel, shortcut.isCalm(sentMillis));
+        receiptWatcher.begin(parcel, sentMillis - anyLateMillis >= DisperserChoice.AVOIDED_MILLIS);
     }
 
     private PendingTransaction pack(Transaction transaction) {
@@ -292,6 +280,7 @@ public final class TransactionOutbox implements OpenOutcomeQueries<PendingTransa
     private void keepReviewing() {
         if (!reviewing && !parcels.isEmpty()) {
             reviewing = true;
+            reviewDueMillis = clock.steadyMillis() + REVIEW_MILLIS;
             clock.after(REVIEW_MILLIS, this::review);
         }
     }
@@ -302,25 +291,26 @@ public final class TransactionOutbox implements OpenOutcomeQueries<PendingTransa
         boolean congested = isCongested();
         sender.setCongested(congested);
         long nowMillis = clock.steadyMillis();
+        parcels.values().stream()
+                .takeWhile(Parcel::isLaunched)
+                .filter(parcel -> parcel.disperser != null)
+                .findFirst()
+                .ifPresent(oldest -> ledger.progress().onOldestWaiting(shortcut.countsFromMillis(oldest)));
         List<Parcel> launched = dueForReview(nowMillis);
-        if (executionLags() && receiptWatcher.quorumWatchedAt(launched, ledger.heardMillis())) {
-            shortcut.onOverload(ledger.heardMillis());
-        }
-        boolean crowded = !launched.isEmpty() && workers.isCrowded();
-        if (!crowded
-                && nowMillis - ledger.heardMillis() > receiptDeadlineMillis
-                && receiptWatcher.quorumWatchedAt(launched, nowMillis)) {
-            shortcut.onStall();
-        }
+        // A client that was held up itself has yet to read the replies that came meanwhile.
+        boolean isPunctual = nowMillis - reviewDueMillis <= REVIEW_MILLIS;
         for (Parcel parcel : launched) {
-            if (nowMillis >= parcel.overdueMillis) {
+            if (isPunctual && shortcut.lacksReply(parcel, nowMillis)) {
+                shortcut.hedgeIfSilent(parcel, launched(), nowMillis);
+            }
+            boolean passedOver = parcel.isPromised() && shortcut.isPassedOver(parcel, nowMillis);
+            if (nowMillis >= parcel.overdueMillis || (passedOver && !parcel.late)) {
+                onDeadline(parcel, congested, nowMillis);
+            }
+            boolean promiseWithdrawn = parcel.late && parcel.disperser != null && !parcel.isPromised();
+            if (promiseWithdrawn || (passedOver && receiptWatcher.hasSearched(parcel, ledger.lagMillis()))) {
                 parcel.overdueMillis = nowMillis + receiptDeadlineMillis;
-                if (!(crowded && shortcut.bearsWith(parcel, nowMillis))) {
-                    failOver(parcel, nowMillis);
-                }
-                backOff(congested);
-                parcel.late = true;
-                receiptWatcher.onOverdue(parcel);
+                copy(parcel, nowMillis);
             }
             sender.sendCopyIfDue(parcel);
         }
@@ -330,25 +320,31 @@ public final class TransactionOutbox implements OpenOutcomeQueries<PendingTransa
         keepReviewing();
     }
 
-    private void failOver(Parcel parcel, long nowMillis) {
-        if (shortcut.onOverdue(parcel, nowMillis)) {
-            sender.handToDisperser(shortcut.chooseForTrial(launched(), nowMillis));
+    private void onDeadline(Parcel parcel, boolean congested, long nowMillis) {
+        parcel.overdueMillis = nowMillis + receiptDeadlineMillis;
+        anyLateMillis = nowMillis;
+        if (parcel.disperser == null) {
+            shortcut.onLateInOwnLane(parcel, this::launched, nowMillis);
         }
-        if (shortcut.isOvertaken(parcel, nowMillis)) {
-            sender.handToDisperser(parcel);
+        if (!parcel.isPromised()) {
+            copy(parcel, nowMillis);
         }
-        if (!shortcut.awaitsExecution(parcel, nowMillis)) {
-            parcel.lateLedgerMillis = ledger.estimateMillis();
-            sender.onOverdue(parcel);
-        }
+        backOff(congested);
+        parcel.late = true;
+        receiptWatcher.onOverdue(parcel);
     }
 
-    /** Parcels leave in order, so those that are late or overtaken come first. The rest, normally all, are not looked at. */
+    private void copy(Parcel parcel, long nowMillis) {
+        shortcut.onFailure(parcel, nowMillis);
+        sender.onOverdue(parcel);
+    }
+
+    /** Parcels leave in order, so those that are old or overtaken come first. The rest, normally most, are not looked at. */
     private List<Parcel> dueForReview(long nowMillis) {
         long through = Math.max(receiptWatcher.newestSavedParcel(), sender.newestWithEndedCopy());
         return parcels.values().stream()
                 .takeWhile(Parcel::isLaunched)
-                .takeWhile(parcel -> parcel.number <= through || parcel.late || nowMillis >= parcel.overdueMillis)
+                .takeWhile(parcel -> parcel.number <= through || nowMillis - parcel.launchedMillis >= shortcut.replyMillis())
                 .toList();
     }
 

@@ -1,5 +1,6 @@
 package granary.client.submit;
 
+import granary.protocol.verify.Fault;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import granary.client.SampleGenesis;
@@ -13,21 +14,23 @@ class RetryingSenderTest {
     private static final int MANY_UNDER_WAY = 4;
 
     private final ScriptedExecutors ports = new ScriptedExecutors(SampleGenesis.VERIFIER);
+    private final PeerHealth health = new PeerHealth(ports.host);
     private final RetryingSender sender = new RetryingSender(
             ports.verifier,
             0,
             SampleGenesis.signer("client"),
             ports.host,
-            new PeerHealth(ports.host),
-            new LedgerClock(ports),
+            health,
+            new LedgerClock(ports, SampleGenesis.GENESIS.timing()),
             (_, _) -> {});
 
     /** B2411. */
     @Test
     void aLaneSlowsDownOnlyOnceTheLastParcelsByTheShortcutHaveBeenCopied() {
         Timing timing = SampleGenesis.GENESIS.timing();
-        sender.send(launched(1, true));
-        sender.send(launched(2, false));
+        sender.send(launched(1));
+        SampleGenesis.GENESIS.dispersers().forEach(disperser -> health.ban(disperser, Fault.UNEXPECTED_MESSAGE));
+        sender.send(launched(2));
 
         ports.runFor(timing.receiptDeadlineMillis());
         assertThat(sender.periodsToNextBatch(MANY_UNDER_WAY))
@@ -38,9 +41,8 @@ class RetryingSenderTest {
         assertThat(sender.periodsToNextBatch(MANY_UNDER_WAY)).isEqualTo(2);
     }
 
-    private static Parcel launched(long number, boolean byShortcut) {
+    private static Parcel launched(long number) {
         var parcel = new Parcel(number);
-        parcel.byShortcut = byShortcut;
         parcel.overdueMillis = 0;
         return parcel;
     }

@@ -41,7 +41,7 @@ public final class Disperser {
      */
     private static final long BACKDATE_MILLIS = 1000;
 
-    /** While the ledger is congested, a batch's pieces are offered again only after so many receipt deadlines. */
+    /** A storage node's pieces, and a client's while the ledger is congested, are offered again only after so many receipt deadlines. */
     private static final int DEADLINES_IF_CONGESTED = 4;
 
     /** How soon the disperser looks again at links that had no room. A few pieces of a small committee fill one. */
@@ -78,7 +78,7 @@ public final class Disperser {
         }
 
         /** Whether a batch that is overdue is most likely waiting its turn, and its pieces should be offered less often. */
-        default boolean isCongested() {
+        default boolean offersSeldom() {
             return false;
         }
 
@@ -271,11 +271,10 @@ public final class Disperser {
         long cutMillis = nextCutTime();
         host.workers().run(() -> code(batch, cutMillis), cut -> {
             coding = false;
-            var counts = new LinkedHashMap<Submission, Integer>();
-            batch.forEach(checked -> counts.merge(checked.submission(), 1, Integer::sum));
+            List<Submission> submissions = batch.stream().map(TransactionIntake.Checked::submission).distinct().toList();
             cut.ifPresentOrElse(
-                    signed -> leaveAt(leavesMillis, () -> disperse(signed, counts)),
-                    () -> counts.keySet().stream().filter(Submission::isWanted).forEach(Submission::unsigned));
+                    signed -> leaveAt(leavesMillis, () -> disperse(signed, submissions)),
+                    () -> submissions.stream().filter(Submission::isWanted).forEach(Submission::unsigned));
             cutIfDue();
             keepTicking();
         });
@@ -323,9 +322,8 @@ public final class Disperser {
         }
     }
 
-    private void disperse(Cut cut, Map<Submission, Integer> counts) {
-        var dispersal = new Dispersal(cut.signed(), cut.pieces(), List.copyOf(counts.keySet()), clock.steadyMillis());
-        counts.forEach((submission, count) -> submission.dispersed(cut.signed().header(), count));
+    private void disperse(Cut cut, List<Submission> submissions) {
+        var dispersal = new Dispersal(cut.signed(), cut.pieces(), submissions, clock.steadyMillis());
         Hash batch = cut.signed().header().id();
         dispersals.put(batch, dispersal);
         host.monitor().count("batches_cut", 1);
@@ -353,7 +351,7 @@ public final class Disperser {
     private void offerOverdue() {
         long nowMillis = clock.steadyMillis();
         long deadlineMillis =
-                epoch.timing().receiptDeadlineMillis() * (owner.isCongested() ? DEADLINES_IF_CONGESTED : 1);
+                epoch.timing().receiptDeadlineMillis() * (owner.offersSeldom() ? DEADLINES_IF_CONGESTED : 1);
         List<Dispersal> overdue = dispersals.values().stream()
                 .filter(dispersal -> nowMillis - dispersal.sentMillis >= deadlineMillis)
                 .toList();

@@ -18,9 +18,6 @@ public interface Submission {
     /** Reports that the transaction at that index is invalid, and is left out. */
     default void refused(int index, Fault fault) {}
 
-    /** Reports that so many of the transactions are in this batch, whose pieces have been sent. */
-    default void dispersed(BatchHeader batch, int count) {}
-
     /** The chain has passed the expiry of a batch with some of these transactions, which were still wanted. */
     default void expired() {}
 

@@ -36,12 +36,12 @@ public sealed interface ClientMessage extends Message {
     int MAX_ITEMS = 1024;
 
     /**
-     * Submits transactions to the member's disperser. They are bare bytes, so that a malformed one spoils no other.
+     * Submits transactions to a disperser. They are bare bytes, so that a malformed one spoils no other.
      *
-     * @param parcel the client's own number for them, by which {@link Ordered} names them
+     * @param parcel the client's own number for them, by which {@link SubmitReply} names them
      */
     record Submit(long parcel, List<Bytes> transactions) implements ClientMessage {
-        /** A submission with this number gets no report. */
+        /** A submission with this number gets no reply. */
         public static final long UNNUMBERED = 0;
 
         public Submit(List<Bytes> transactions) {
@@ -50,13 +50,21 @@ public sealed interface ClientMessage extends Message {
     }
 
     /**
-     * The disperser's word that every transaction of these parcels is in a final block of at most that height. It proves
-     * nothing, but the receipts will show whether it was true.
+     * What a disperser does with these parcels. It proves nothing, and the seals will show whether it was true. A disperser sends
+     * it from version 3 on.
      */
-    record Ordered(long height, List<Long> parcels) implements ClientMessage {
-        public Ordered {
-            MalformedException.require(parcels.size() <= MAX_ITEMS, "a report names too many parcels");
-            MalformedException.require(height > 0, "no batch is ordered at that height");
+    record SubmitReply(Intent intent, List<Long> parcels) implements ClientMessage {
+        public enum Intent {
+            /** It keeps them until they are ordered, so a copy gains nothing while the ledger is late. */
+            PROMISED,
+            /** It tries for one receipt deadline, because its lane is oversubscribed, or some of the transactions cannot run. */
+            BEST_EFFORT,
+            /** It has dropped them, because it has no room or is behind the chain. */
+            REFUSED
+        }
+
+        public SubmitReply {
+            MalformedException.require(parcels.size() <= MAX_ITEMS, "a reply names too many parcels");
             parcels = List.copyOf(parcels);
         }
     }

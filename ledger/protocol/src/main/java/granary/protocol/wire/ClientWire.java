@@ -25,7 +25,7 @@ import granary.protocol.message.ClientMessage.ListRequest;
 import granary.protocol.message.ClientMessage.Listed;
 import granary.protocol.message.ClientMessage.Lookup;
 import granary.protocol.message.ClientMessage.NotIndexed;
-import granary.protocol.message.ClientMessage.Ordered;
+import granary.protocol.message.ClientMessage.SubmitReply;
 import granary.protocol.message.ClientMessage.Outcomes;
 import granary.protocol.message.ClientMessage.Read;
 import granary.protocol.message.ClientMessage.Refusals;
@@ -59,8 +59,8 @@ final class ClientWire {
     static Client.Builder encode(ClientMessage message) {
         Client.Builder out = Client.newBuilder();
         return switch (message) {
-            case Ordered(var height, var parcels) ->
-                out.setOrdered(Client.Ordered.newBuilder().setHeight(height).addAllParcels(parcels));
+            case SubmitReply(var intent, var parcels) ->
+                out.setSubmitReply(Client.SubmitReply.newBuilder().setIntent(intent.ordinal()).addAllParcels(parcels));
             case Submit(var parcel, var transactions) ->
                 out.setSubmit(Client.Submit.newBuilder()
                         .setParcel(parcel)
@@ -142,8 +142,8 @@ final class ClientWire {
                         bounded(in.getSubmit().getTransactionsList()).stream()
                                 .map(ProtobufFields::unpackBytes)
                                 .toList());
-            case ORDERED ->
-                new Ordered(in.getOrdered().getHeight(), in.getOrdered().getParcelsList());
+            case SUBMIT_REPLY ->
+                new SubmitReply(intentOf(in.getSubmitReply().getIntent()), in.getSubmitReply().getParcelsList());
             case WATCH -> new Watch(unpackAll(bounded(in.getWatch().getKeysList()), TransactionKey::read));
             case OUTCOMES ->
                 new Outcomes(
@@ -226,5 +226,11 @@ final class ClientWire {
     private static List<ByteString> bounded(List<ByteString> items) {
         MalformedException.require(items.size() <= ClientMessage.MAX_ITEMS, "a request has too many items");
         return items;
+    }
+
+    private static SubmitReply.Intent intentOf(int number) {
+        SubmitReply.Intent[] all = SubmitReply.Intent.values();
+        MalformedException.require(number >= 0 && number < all.length, "a reply has an unknown intent");
+        return all[number];
     }
 }

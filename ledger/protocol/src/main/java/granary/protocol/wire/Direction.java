@@ -86,7 +86,7 @@ public record Direction(End from, End to) {
     private boolean carriesClient(Envelope envelope) {
         return switch (envelope.getClient().getKindCase()) {
             case SUBMIT -> to != End.ORDERER;
-            case ORDERED -> is(End.HOLDER, End.MEMBER);
+            case SUBMIT_REPLY -> is(End.HOLDER, End.MEMBER);
             case WATCH, LIST_REQUEST, LEAVES_REQUEST -> is(End.MEMBER, End.EXECUTOR);
             case OUTCOMES, FOUND, FEED, CHAIN, REFUSALS, KEY_USES, SPAN, LISTED, LEAVES -> is(End.EXECUTOR, End.MEMBER);
             case READ, LOOKUP, FEED_REQUEST, CHAIN_REQUEST, REFUSALS_REQUEST, KEY_LOG_REQUEST, SPAN_REQUEST -> true;

@@ -19,12 +19,14 @@ import granary.storage.store.PieceStore;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Optional;
+import java.util.stream.IntStream;
+import granary.protocol.genesis.Epoch;
+import granary.protocol.message.ClientMessage.SubmitReply.Intent;
 
 /**
- * Batches and disperses transactions in this node's lane, for the members that genesis assigns to it. It is a shortcut
- * and promises nothing. A member that gets no receipt by the deadline disperses for itself, so older submissions are
- * silently dropped.
+ * Batches and disperses transactions in this node's lane. It serves the members that the charter assigns to it, and any other as a
+ * <b>guest</b>, within that member's reservation. It tells each client whether it will keep a parcel until it is ordered, so that
+ * the client need not copy it while the ledger is late. No guarantee depends on that word.
  */
 public final class SharedDisperser implements Disperser.Owner {
     /** All members' waiting transactions share this limit. No member gets more than a client has in flight. */
@@ -33,28 +35,26 @@ public final class SharedDisperser implements Disperser.Owner {
     /** The transactions that may wait at a disperser from one member. Both limits grow with the capacity. */
     private static final int MAX_WAITING_BYTES_EACH = 10 << 20;
 
-    /** On a crowded machine a submission is kept for this long, since a client there waits as long for a working disperser. */
-    private static final long CROWDED_WAIT_MILLIS = 3500;
+    /** The transactions of all guests that may wait at a disperser. */
+    private static final int MAX_WAITING_BYTES_OF_GUESTS = 16 << 20;
 
     private final class ClientSubmission implements Submission {
-        private final int member;
+        private final ClientId client;
+        private final long parcel;
         private final List<Bytes> transactions;
-        private final OrderReports.Countdown countdown;
         private final long untilMillis;
+        private boolean incomplete;
 
-        ClientSubmission(ClientId client, Submit submit) {
-            member = client.member();
+        ClientSubmission(ClientId client, Submit submit, long untilMillis) {
+            this.client = client;
+            this.untilMillis = untilMillis;
+            parcel = submit.parcel();
             transactions = new ArrayList<>(submit.transactions());
-            countdown = new OrderReports.Countdown(client, submit);
-            untilMillis = host.clock().steadyMillis()
-                    + (isAtHalfPace()
-                            ? CROWDED_WAIT_MILLIS
-                            : identity.epoch().timing().receiptDeadlineMillis());
         }
 
         @Override
         public int member() {
-            return member;
+            return client.member();
         }
 
         @Override
@@ -74,11 +74,10 @@ public final class SharedDisperser implements Disperser.Owner {
         @Override
         public void refused(int index, Fault fault) {
             transactions.set(index, Bytes.EMPTY);
-        }
-
-        @Override
-        public void dispersed(BatchHeader batch, int count) {
-            reports.onDispersed(batch, countdown, count);
+            if (!incomplete) {
+                incomplete = true;
+                replies.add(client, parcel, Intent.BEST_EFFORT);
+            }
         }
     }
 
@@ -88,7 +87,8 @@ public final class SharedDisperser implements Disperser.Owner {
     private final LaneQuotas quotas;
     private final StorageReadiness readiness;
     private final Disperser disperser;
-    private final OrderReports reports;
+    private final SubmitReplies replies;
+    private final SubmitRates rates;
     private final long maxWaitingBytesEach;
 
     public SharedDisperser(
@@ -99,7 +99,8 @@ public final class SharedDisperser implements Disperser.Owner {
         this.quotas = quotas;
         this.readiness = readiness;
         disperser = new Disperser(identity.self(), identity.signer(), identity.verifier(), host, 1, this);
-        reports = new OrderReports(host.network());
+        replies = new SubmitReplies(host, identity.epoch());
+        rates = new SubmitRates(identity.epoch().capacity());
         int members = Collections.frequency(
                 identity.epoch().capacity().dispersers(), identity.self().index());
         maxWaitingBytesEach = identity.epoch()
@@ -108,18 +109,41 @@ public final class SharedDisperser implements Disperser.Owner {
     }
 
     public void onSubmit(ClientId client, Submit submit) {
-        if (!identity.epoch().disperserOf(client.member()).equals(Optional.of(identity.self()))) {
+        Epoch epoch = identity.epoch();
+        long nowMillis = host.clock().steadyMillis();
+        if (!epoch.hasLane(identity.self()) || epoch.disperserOf(client.member()).isEmpty()) {
             host.monitor().blame(client, Fault.UNEXPECTED_MESSAGE);
-        } else if (disperser.waitingBytesOf(client.member()) >= maxWaitingBytesEach) {
-            host.monitor().count("submits_dropped", 1);
+        } else if (hasRoomFor(client.member(), nowMillis) && (readiness.maySign() || !replies.areSent())) {
+            int bytes = submit.transactions().stream().mapToInt(Bytes::length).sum();
+            rates.charge(client.member(), submit.transactions().size(), bytes, nowMillis);
+            boolean promised = replies.areSent() && !rates.isOversubscribed(nowMillis);
+            long keptMillis = promised ? epoch.timing().batchLifetimeMillis() : epoch.timing().receiptDeadlineMillis();
+            replies.add(client, submit.parcel(), promised ? Intent.PROMISED : Intent.BEST_EFFORT);
+            disperser.submit(new ClientSubmission(client, submit, nowMillis + keptMillis));
         } else {
-            disperser.submit(new ClientSubmission(client, submit));
+            host.monitor().count("submits_dropped", 1);
+            replies.add(client, submit.parcel(), Intent.REFUSED);
         }
+    }
+
+    private boolean hasRoomFor(int member, long nowMillis) {
+        if (!isGuest(member)) {
+            return disperser.waitingBytesOf(member) < maxWaitingBytesEach;
+        }
+        long ofGuests = IntStream.range(0, identity.epoch().members().size())
+                .filter(this::isGuest)
+                .mapToLong(disperser::waitingBytesOf)
+                .sum();
+        return rates.isWithinReservation(member, nowMillis)
+                && ofGuests < identity.epoch().capacity().scaled(MAX_WAITING_BYTES_OF_GUESTS);
+    }
+
+    private boolean isGuest(int member) {
+        return identity.epoch().capacity().dispersers().get(member) != identity.self().index();
     }
 
     public void onFollowed(ChainSegment segment) {
         for (Block block : segment.blocks()) {
-            reports.onFinal(block);
             for (BatchHeader batch : block.batches()) {
                 if (batch.disperser().equals(identity.self())) {
                     disperser.onOrdered(batch.id());
@@ -148,6 +172,12 @@ public final class SharedDisperser implements Disperser.Owner {
     @Override
     public boolean isAtHalfPace() {
         return host.workers().isCrowded();
+    }
+
+    /** This node hears of blocks only twice a second, so its batches seem overdue even when all is well. */
+    @Override
+    public boolean offersSeldom() {
+        return true;
     }
 
     @Override

@@ -1,5 +1,6 @@
 package granary.testbed.byzantine.storage;
 
+import granary.protocol.genesis.ProtocolVersions;
 import granary.protocol.batch.BatchCode;
 import granary.protocol.codec.Bytes;
 import granary.protocol.genesis.MemberId;
@@ -145,13 +146,15 @@ public final class FloodingDisperser extends ByzantineBehaviour {
                         });
     }
 
-    /** The disperser's lane has no reservation, and its honest members wait behind whatever it takes from this one. */
+    /** A disperser's lane has no reservation, and its honest members wait behind whatever it takes from this one, even as a guest. */
     private void submit(Bulk junk) {
         if (context.self() instanceof MemberId(int member)) {
-            context.genesis()
-                    .disperserOf(member)
+            List<NodeId> dispersers = context.genesis().version() < ProtocolVersions.THIRD
+                    ? context.genesis().disperserOf(member).stream().toList()
+                    : context.genesis().dispersers();
+            dispersers.stream()
                     .filter(context.host().network()::hasRoom)
-                    .ifPresent(disperser -> {
+                    .forEach(disperser -> {
                         context.told();
                         context.send(disperser, new Submit(junk.transactions()));
                     });

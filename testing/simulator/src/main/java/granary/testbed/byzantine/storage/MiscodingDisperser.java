@@ -53,6 +53,7 @@ public final class MiscodingDisperser extends ByzantineBehaviour {
     @Override
     public void onIncoming(Peer sender, Message message) {
         if (message instanceof Submit submit) {
+            context.promise(sender, submit);
             submit.transactions().forEach(this::take);
         } else {
             context.deliver(sender, message);

@@ -20,7 +20,7 @@ import java.util.Optional;
 /**
  * Leaves every batch as hard to read as a certificate allows: its pieces go to the other Byzantine holders, and to no
  * more honest holders than the quorum needs. It keeps some members' transactions back for as long as it can without
- * losing the member, and drops those of others in whole or in part.
+ * losing the member, and drops those of others in whole or in part. It promises to keep them all.
  */
 public final class WithholdingDisperser extends ByzantineBehaviour {
     /** A member that loses a transfer leaves, so the one that is only kept waiting suffers longest. */
@@ -74,11 +74,12 @@ public final class WithholdingDisperser extends ByzantineBehaviour {
 
     private void onSubmit(ClientId client, Submit submit) {
         List<Bytes> transactions = submit.transactions();
+        context.promise(client, submit);
         switch (context.variant(client.member() + context.wallMillis() / TURN_MILLIS, MIX)) {
             case DAWDLE -> {
                 context.told();
                 long delayMillis = context.share(context.genesis().timing().receiptDeadlineMillis());
-                context.host().clock().after(delayMillis, () -> context.deliver(client, submit));
+                context.host().clock().after(delayMillis, () -> context.deliver(client, new Submit(transactions)));
             }
             case PART -> {
                 context.told();
@@ -87,7 +88,7 @@ public final class WithholdingDisperser extends ByzantineBehaviour {
                         client, new Submit(transactions.stream().limit(1).toList()));
             }
             case DROP -> context.told();
-            default -> context.deliver(client, submit);
+            default -> context.deliver(client, new Submit(transactions));
         }
     }
 

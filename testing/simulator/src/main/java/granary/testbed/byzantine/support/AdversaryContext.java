@@ -1,5 +1,8 @@
 package granary.testbed.byzantine.support;
 
+import granary.protocol.genesis.ProtocolVersions;
+import granary.protocol.message.ClientMessage.Submit;
+import granary.protocol.message.ClientMessage.SubmitReply;
 import granary.protocol.batch.BatchCode;
 import granary.protocol.crypto.Signature;
 import granary.protocol.genesis.Genesis;
@@ -96,6 +99,13 @@ public record AdversaryContext(Lie lie, int place, AdversaryIdentity adversary, 
     /** Toward the honest machine. */
     public void deliver(Peer sender, Message message) {
         chain.deliverPast(place, sender, message);
+    }
+
+    /** Makes the client as patient as a disperser's word can, whatever becomes of the parcel. */
+    public void promise(Peer client, Submit submit) {
+        if (genesis().version() >= ProtocolVersions.THIRD) {
+            send(client, new SubmitReply(SubmitReply.Intent.PROMISED, List.of(submit.parcel())));
+        }
     }
 
     public void send(Peer to, Message message) {

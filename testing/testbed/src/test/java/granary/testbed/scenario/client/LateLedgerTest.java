@@ -6,7 +6,7 @@ import granary.client.answer.Answer;
 import granary.client.peer.ExecutorSelector;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Timing;
-import granary.protocol.message.ClientMessage.Ordered;
+import granary.protocol.message.ClientMessage.SubmitReply;
 import granary.protocol.message.ClientMessage.Outcomes;
 import granary.protocol.message.ClientMessage.Submit;
 import granary.testbed.sim.NetworkSize;
@@ -75,8 +75,8 @@ class LateLedgerTest {
 
     /** One slow executor is no proof of overload, so the lie gains nothing from it. */
     @ParameterizedTest
-    @CsvSource({"1, 0", "1, 600", "1000000, 0", "1000000, 600"})
-    void aFalseReportDelaysNoCopyAndLosesTheMember(long reportedHeight, long ownExecutorsLagMillis) {
+    @ValueSource(longs = {0, 600})
+    void aFalsePromiseDelaysNoCopyAndLosesTheMember(long ownExecutorsLagMillis) {
         NodeId own = ExecutorSelector.order(world.genesis(), 0).getFirst();
         world.links()
                 .delay(message ->
@@ -87,7 +87,7 @@ class LateLedgerTest {
                 handed.incrementAndGet();
                 world.links()
                         .inject(new SimMessage(
-                                message.to(), message.from(), new Ordered(reportedHeight, List.of(submit.parcel()))));
+                                message.to(), message.from(), new SubmitReply(SubmitReply.Intent.PROMISED, List.of(submit.parcel()))));
             }
             return message.carries(Submit.class);
         });

@@ -1,5 +1,7 @@
 package granary.testbed.scenario.client;
 
+import granary.protocol.message.ClientMessage.SubmitReply;
+import granary.protocol.message.ClientMessage.SubmitReply.Intent;
 import granary.protocol.batch.Piece;
 import granary.protocol.certificate.BatchHeader;
 import granary.protocol.crypto.Hash;
@@ -54,7 +56,7 @@ final class ScriptedStorage {
             puppets.put(
                     node,
                     world.scripted(node)
-                            .on(Submit.class, (_, submit) -> disperse(node, submit))
+                            .on(Submit.class, (client, submit) -> disperse(node, client, submit))
                             .on(Store.class, (_, store) -> hold(node, store))
                             .on(PiecesOffered.class, (client, offer) -> askForLacking(node, client, offer)));
         }
@@ -72,10 +74,13 @@ final class ScriptedStorage {
         censored.put(disperser, which);
     }
 
-    /** Like the real disperser, it drops what is invalid without a word. */
-    private void disperse(NodeId disperser, Submit submit) {
+    /** Like the real disperser, it leaves out what is invalid, and then promises nothing. It does promise what it censors. */
+    private void disperse(NodeId disperser, Peer client, Submit submit) {
         offered.merge(disperser, submit.transactions().size(), Integer::sum);
-        List<TransactionKey> keys = verifier.transactions(submit.transactions()).stream()
+        List<Verdict<Transaction>> verdicts = verifier.transactions(submit.transactions());
+        var intent = verdicts.stream().allMatch(Verdict::holds) ? Intent.PROMISED : Intent.BEST_EFFORT;
+        puppets.get(disperser).send(client, new SubmitReply(intent, List.of(submit.parcel())));
+        List<TransactionKey> keys = verdicts.stream()
                 .filter(Verdict::holds)
                 .map(verdict -> verdict.orThrow().value().key())
                 .filter(censored.getOrDefault(disperser, _ -> false).negate())

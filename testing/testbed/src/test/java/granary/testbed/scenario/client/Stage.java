@@ -67,6 +67,7 @@ final class Stage {
     private final List<ScriptedStorage.CertifiedKeys> certified = new ArrayList<>();
     private final List<Call> calls = new ArrayList<>();
     private int unanswered;
+    private boolean lastBlockHadBatches;
     private long queueFreeMillis;
 
     Stage(NetworkSize size, Timing timing) {
@@ -227,13 +228,15 @@ final class Stage {
 
     private void order() {
         world.after(BLOCK_MILLIS, this::order);
-        boolean due = !certified.isEmpty() || world.wallMillis() - chain.seal().timeMillis() >= IDLE_BLOCK_MILLIS;
+        // As in the real ledger, a block with batches is followed by another at once.
+        boolean due = !certified.isEmpty() || lastBlockHadBatches || world.wallMillis() - chain.seal().timeMillis() >= IDLE_BLOCK_MILLIS;
         if (ordering && due) {
             long timeMillis = world.wallMillis();
             List<TransactionKey> block = certified.stream()
                     .filter(batch -> batch.cutMillis() <= timeMillis && timeMillis <= batch.expiryMillis())
                     .flatMap(batch -> batch.keys().stream())
                     .toList();
+            lastBlockHadBatches = !block.isEmpty();
             certified.removeIf(batch -> batch.cutMillis() <= timeMillis);
             world.after(BLOCK_MILLIS / 2, () -> seal(timeMillis, block));
         }

@@ -1,0 +1,141 @@
+package granary.client.submit;
+
+import granary.client.peer.LedgerClock;
+import granary.client.peer.PeerHealth;
+import granary.protocol.genesis.Epoch;
+import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.ProtocolVersions;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses the shared disperser for new parcels: the member's own, or else the next in the charter's order that has not lately
+ * been silent, refused a parcel or failed one. When two fail in a row, the fault may be in them all. The shortcut is then
+ * <b>closed</b> for a pause, and new parcels go straight to the member's own lane.
+ */
+final class DisperserChoice {
+    /** How long a disperser that has failed is passed over, and the longest pause of the shortcut. Each return may cost a deadline. */
+    static final long AVOIDED_MILLIS = 30_000;
+
+    /** A disperser that has refused a parcel, or has answered late, is passed over for this many receipt deadlines. The first pause is as long. */
+    private static final int LEAST_DEADLINES = 2;
+
+    /** A pause is this many times as long as the last, if the shortcut fails again soon after that. */
+    private static final int PAUSE_GROWTH = 4;
+
+    /** One shared disperser, as this client knows it. */
+    static final class Candidate {
+        final NodeId node;
+
+        /** How many more parcels it has been handed than it has answered for. */
+        long unanswered;
+
+        long heardMillis = LedgerClock.NEVER;
+        private long failedMillis = LedgerClock.NEVER;
+        private long restsUntilMillis = LedgerClock.NEVER;
+        private boolean silent;
+
+        Candidate(NodeId node) {
+            this.node = node;
+        }
+    }
+
+    private final PeerHealth peerHealth;
+    private final List<Candidate> candidates;
+    private final long leastMillis;
+    private long failedMillis = LedgerClock.NEVER;
+    private long closedMillis = LedgerClock.NEVER;
+    private long opensMillis = LedgerClock.NEVER;
+    private long pauseMillis;
+
+    DisperserChoice(Epoch epoch, int member, PeerHealth peerHealth) {
+        this.peerHealth = peerHealth;
+        leastMillis = LEAST_DEADLINES * epoch.timing().receiptDeadlineMillis();
+        candidates = epoch.disperserOf(member).stream()
+                .flatMap(own -> inTurnFrom(own, epoch).stream())
+                .map(Candidate::new)
+                .toList();
+    }
+
+    /** Before version 3 a disperser serves only its own members. */
+    private static List<NodeId> inTurnFrom(NodeId own, Epoch epoch) {
+        var all = new ArrayList<>(epoch.version() < ProtocolVersions.THIRD ? List.of(own) : epoch.dispersers());
+        Collections.rotate(all, -all.indexOf(own));
+        return all;
+    }
+
+    Optional<Candidate> find(NodeId node) {
+        return candidates.stream().filter(each -> each.node.equals(node)).findFirst();
+    }
+
+    /** Returns the disperser for a new parcel, or for one that the given disperser has not taken. */
+    Optional<Candidate> choose(@Nullable Candidate except, long nowMillis) {
+        return nowMillis < opensMillis
+                ? Optional.empty()
+                : candidates.stream()
+                        .filter(each -> !each.equals(except) && nowMillis >= each.restsUntilMillis)
+                        .filter(each -> peerHealth.isUsable(each.node))
+                        .min(Comparator.comparingLong(each -> Math.max(each.failedMillis, nowMillis - AVOIDED_MILLIS)));
+    }
+
+    /** Returns a disperser for a parcel that the own lane cannot take, even while the shortcut is closed. */
+    Optional<Candidate> lastResort() {
+        return candidates.stream()
+                .filter(each -> peerHealth.isUsable(each.node))
+                .min(Comparator.comparingLong(each -> Math.max(each.failedMillis, each.restsUntilMillis)));
+    }
+
+    void onSilence(Candidate disperser, long nowMillis) {
+        disperser.silent = true;
+        disperser.restsUntilMillis = nowMillis + AVOIDED_MILLIS;
+    }
+
+    /** A disperser that was only paused answers at last, and one that was restarted connects again. */
+    void onSignOfLife(Candidate disperser, long nowMillis) {
+        if (disperser.silent) {
+            disperser.silent = false;
+            disperser.restsUntilMillis = nowMillis + leastMillis;
+        }
+    }
+
+    void onRefusal(Candidate disperser, long nowMillis) {
+        disperser.restsUntilMillis = nowMillis + leastMillis;
+    }
+
+    /**
+     * The disperser has not got a parcel ordered in time. Parcels that it was handed before its last failure tell nothing new.
+     *
+     * @param alone whether another disperser might have done better
+     */
+    void onFailure(Candidate disperser, long handedMillis, boolean alone, long nowMillis) {
+        if (handedMillis < disperser.failedMillis) {
+            return;
+        }
+        disperser.failedMillis = nowMillis;
+        boolean again = nowMillis - Math.max(failedMillis, opensMillis) < AVOIDED_MILLIS;
+        failedMillis = nowMillis;
+        if (handedMillis >= closedMillis && (again || !alone || candidates.size() == 1)) {
+            pauseMillis = nowMillis - opensMillis < AVOIDED_MILLIS
+                    ? Math.min(PAUSE_GROWTH * pauseMillis, AVOIDED_MILLIS)
+                    : leastMillis;
+            closedMillis = nowMillis;
+            opensMillis = nowMillis + pauseMillis;
+        }
+    }
+
+    /** The shortcut draws on the spare, which overloaded executors give up first. A return would only be late again. */
+    void onCongestion(long nowMillis) {
+        if (nowMillis < opensMillis) {
+            opensMillis = Math.max(opensMillis, nowMillis + leastMillis);
+        }
+    }
+
+    /** The own lane saves nothing, so any disperser is better. */
+    void reopen(long nowMillis) {
+        opensMillis = Math.min(opensMillis, nowMillis);
+    }
+}

@@ -1,0 +1,60 @@
+package granary.storage.accept;
+
+import granary.protocol.genesis.ClientId;
+import granary.protocol.genesis.Epoch;
+import granary.protocol.genesis.ProtocolVersions;
+import granary.protocol.message.ClientMessage;
+import granary.protocol.message.ClientMessage.Submit;
+import granary.protocol.message.ClientMessage.SubmitReply;
+import granary.protocol.port.Host;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Tells a disperser's clients what it does with their parcels. Refusals leave at once, and the other replies once a tick. */
+final class SubmitReplies {
+    private record Subject(ClientId client, SubmitReply.Intent intent) {}
+
+    private final Host host;
+    private final Epoch epoch;
+    private final Map<Subject, List<Long>> waiting = new LinkedHashMap<>();
+    private boolean due;
+
+    SubmitReplies(Host host, Epoch epoch) {
+        this.host = host;
+        this.epoch = epoch;
+    }
+
+    /** A client of an earlier release would misread a reply. */
+    boolean areSent() {
+        return epoch.version() >= ProtocolVersions.THIRD;
+    }
+
+    void add(ClientId client, long parcel, SubmitReply.Intent intent) {
+        if (parcel == Submit.UNNUMBERED || !areSent()) {
+            return;
+        }
+        if (!due) {
+            due = true;
+            host.clock().after(epoch.timing().tickMillis(), () -> {
+                due = false;
+                waiting.forEach(this::send);
+                waiting.clear();
+            });
+        }
+        var subject = new Subject(client, intent);
+        List<Long> parcels = waiting.computeIfAbsent(subject, _ -> new ArrayList<>());
+        parcels.add(parcel);
+        if (intent == SubmitReply.Intent.REFUSED || parcels.size() == ClientMessage.MAX_ITEMS) {
+            send(subject, parcels);
+            waiting.remove(subject);
+        }
+    }
+
+    private void send(Subject subject, List<Long> parcels) {
+        if (host.network().hasRoom(subject.client())) {
+            host.network().send(subject.client(), new SubmitReply(subject.intent(), parcels));
+        }
+    }
+}
