@@ -104,6 +104,7 @@ final class EpochIntake {
 
     void disconnected(ClientId client) {
         sharers.onDisconnected(client);
+        disperser.onDisconnected(client);
     }
 
     void onFollowed(ChainSegment segment) {

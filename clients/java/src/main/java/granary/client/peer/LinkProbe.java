@@ -16,7 +16,7 @@ public final class LinkProbe {
     /** The link counts as free if a probe is answered within this many message delays, which is twice what it may take. */
     private static final int PROMPT_DELAYS = 4;
 
-    /** For how many receipt deadlines a link counts as full after a late probe. */
+    /** For how many receipt deadlines a link counts as full after a probe that had no answer. */
     private static final int FULL_DEADLINES = 4;
 
     private final Host host;
@@ -25,6 +25,7 @@ public final class LinkProbe {
     private long nonce = Long.MIN_VALUE;
 
     private long sentMillis = LedgerClock.NEVER;
+    private long unansweredMillis = LedgerClock.NEVER;
     private boolean awaited;
     private boolean wasPrompt;
 
@@ -44,6 +45,7 @@ public final class LinkProbe {
         long sinceMillis = host.clock().steadyMillis() - sentMillis;
         if (sinceMillis >= periodMillis) {
             wasPrompt = isFree() && sinceMillis <= 2 * periodMillis;
+            unansweredMillis = awaited ? sentMillis + periodMillis : unansweredMillis;
             awaited = true;
             sentMillis = host.clock().steadyMillis();
             host.network().sendToAll(quorum, new TipRequest(++nonce));
@@ -64,10 +66,9 @@ public final class LinkProbe {
         return wasPrompt && !(awaited && isOverdue());
     }
 
-    /** Whether a probe that was sent within the last few deadlines has found the link full. */
+    /** Whether a recent probe had no answer for a whole receipt deadline. Busy processors seldom hold up a quorum for so long. */
     public boolean isFull() {
-        boolean recent = host.clock().steadyMillis() - sentMillis <= FULL_DEADLINES * periodMillis;
-        return recent && (awaited ? isOverdue() : !wasPrompt);
+        return host.clock().steadyMillis() - unansweredMillis <= FULL_DEADLINES * periodMillis;
     }
 
     private boolean isOverdue() {

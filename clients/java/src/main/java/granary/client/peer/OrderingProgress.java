@@ -14,13 +14,18 @@ import java.util.List;
 public final class OrderingProgress {
     private static final Hash NO_RESULTS = new MerkleTree(List.of()).root();
 
-    /** A prompt block with results moves the reach by this percentage of a tick. A backlog drains at least as fast. */
+    /** A promptly sealed block that has results, or came on time, moves the reach by this percentage of a tick. A backlog drains at least as fast. */
     private static final int PROMPT_PERCENT = 150;
 
     /** Other blocks move the reach by this percentage of the time between them. Their leaders may be faulty, or execution full. */
     private static final int DOUBTFUL_PERCENT = 50;
 
+    /** For how long after a quorum has confirmed that seals lag, one executor's late seals are taken at face value. */
+    private static final long LAG_BELIEVED_MILLIS = 8000;
+
     private final Timing timing;
+    private long quorumSinceMillis = Long.MAX_VALUE;
+    private long lagConfirmedMillis = LedgerClock.NEVER;
     private long reachMillis = LedgerClock.NEVER;
 
     /** When the newest seal would have come, had its block waited for nothing. */
@@ -29,6 +34,7 @@ public final class OrderingProgress {
     private long heardMillis = LedgerClock.NEVER;
     private long workHeardMillis = LedgerClock.NEVER;
     private long workLagMillis;
+    private long queueMillis;
     private long resumedMillis = LedgerClock.NEVER;
 
     /** From this time on, the lack of a new seal means that the ledger has nothing to do. */
@@ -42,11 +48,14 @@ public final class OrderingProgress {
     void onSeal(Seal previous, Seal seal, long lagMillis, long nowMillis) {
         long elapsedMillis = Math.max(0, nowMillis - lagMillis - dueMillis);
         dueMillis += elapsedMillis;
+        if (nowMillis >= idleFromMillis) {
+            reachMillis = Math.max(reachMillis, dueMillis - allowanceMillis());
+        }
         long blocks = seal.height() - previous.height();
         long views = seal.finalization().view() - previous.finalization().view();
         boolean worked = !seal.attestation().resultsRoot().equals(NO_RESULTS)
                 || !seal.state().registerRoot().equals(previous.state().registerRoot());
-        boolean prompt = lagMillis <= timing.tickMillis() + 2 * timing.delayMillis();
+        boolean prompt = !isTrulyLate(lagMillis, nowMillis);
         if (nowMillis - heardMillis > 2 * timing.receiptDeadlineMillis()) {
             resumedMillis = nowMillis;
         }
@@ -57,14 +66,27 @@ public final class OrderingProgress {
             workHeardMillis = nowMillis;
             workLagMillis = prompt ? 0 : lagMillis;
         }
+        queueMillis = !prompt && (worked || heldBack) ? lagMillis : 0;
         boolean wasIdle = !worked && prompt && views == blocks && elapsedMillis > blocks * longestBusyGapMillis();
         idleFromMillis = worked || heldBack ? Long.MAX_VALUE : wasIdle ? nowMillis : nowMillis + longestBusyGapMillis();
         if (!heldBack) {
-            long stepMillis = worked && prompt
-                    ? blocks * timing.tickMillis() * PROMPT_PERCENT / 100
-                    : Math.min(elapsedMillis, 2 * blocks * timing.tickMillis()) * DOUBTFUL_PERCENT / 100;
+            long ticksMillis = blocks * timing.tickMillis();
+            boolean onTime = elapsedMillis <= ticksMillis + timing.tickMillis() / 4;
+            long stepMillis = prompt && (worked || onTime)
+                    ? ticksMillis * PROMPT_PERCENT / 100
+                    : Math.min(elapsedMillis, 4 * ticksMillis) * DOUBTFUL_PERCENT / 100;
             reachMillis = Math.max(reachMillis, Math.min(reachMillis + stepMillis, dueMillis - allowanceMillis()));
         }
+    }
+
+    /** A quorum of executors, so an honest one too, has been sending every seal since that time. It may lie in the far future. */
+    public void onQuorumWatching(long sinceMillis) {
+        quorumSinceMillis = sinceMillis;
+    }
+
+    /** How long the newest sealed block waited for execution. The seal of an idle ledger may be old without having waited. */
+    public long queueMillis() {
+        return queueMillis;
     }
 
     /** Nothing that was sent before this time is still waiting, so there is no older backlog to allow for. */
@@ -75,6 +97,15 @@ public final class OrderingProgress {
     /** Whether the ledger has gone on without what was sent at that time, or has been idle when it should have run it. */
     public boolean hasPassed(long sentMillis, long nowMillis) {
         return reachMillis >= sentMillis || (nowMillis >= idleFromMillis && nowMillis - sentMillis >= allowanceMillis() + timing.tickMillis());
+    }
+
+    /** One executor can hold seals back, so a lag counts only if one has lately been seen while a quorum was watching. */
+    private boolean isTrulyLate(long lagMillis, long nowMillis) {
+        boolean late = lagMillis > timing.tickMillis() + 2 * timing.delayMillis();
+        if (late && quorumSinceMillis <= nowMillis - 2 * timing.delayMillis()) {
+            lagConfirmedMillis = nowMillis;
+        }
+        return late && nowMillis - lagConfirmedMillis < LAG_BELIEVED_MILLIS;
     }
 
     /** The rest of the receipt deadline is for the wait for the next seal, and for asking other executors. */

@@ -21,11 +21,14 @@ final class DisperserChoice {
     /** How long a disperser that has failed is passed over, and the longest pause of the shortcut. Each return may cost a deadline. */
     static final long AVOIDED_MILLIS = 30_000;
 
-    /** A disperser that has refused a parcel, or has answered late, is passed over for this many receipt deadlines. The first pause is as long. */
+    /** The shortcut's first pause, in receipt deadlines. A disperser that answers late is passed over for as long, and one that refuses for twice as long. */
     private static final int LEAST_DEADLINES = 2;
 
     /** A pause is this many times as long as the last, if the shortcut fails again soon after that. */
     private static final int PAUSE_GROWTH = 4;
+
+    /** While the own lane is no quicker, a disperser is allowed at most this many receipt deadlines more than usual. */
+    private static final int MOST_GRACE_DEADLINES = 4;
 
     /** One shared disperser, as this client knows it. */
     static final class Candidate {
@@ -46,15 +49,23 @@ final class DisperserChoice {
 
     private final PeerHealth peerHealth;
     private final List<Candidate> candidates;
+    private final long deadlineMillis;
     private final long leastMillis;
     private long failedMillis = LedgerClock.NEVER;
     private long closedMillis = LedgerClock.NEVER;
     private long opensMillis = LedgerClock.NEVER;
+    private long congestedMillis = LedgerClock.NEVER;
     private long pauseMillis;
+    private long graceMillis;
+    private long gracedMillis = LedgerClock.NEVER;
+
+    /** Whether the own lane has yet to show, since the shortcut was closed, that it does better or no better. */
+    private boolean ownLaneOnProbation;
 
     DisperserChoice(Epoch epoch, int member, PeerHealth peerHealth) {
         this.peerHealth = peerHealth;
-        leastMillis = LEAST_DEADLINES * epoch.timing().receiptDeadlineMillis();
+        deadlineMillis = epoch.timing().receiptDeadlineMillis();
+        leastMillis = LEAST_DEADLINES * deadlineMillis;
         candidates = epoch.disperserOf(member).stream()
                 .flatMap(own -> inTurnFrom(own, epoch).stream())
                 .map(Candidate::new)
@@ -103,15 +114,16 @@ final class DisperserChoice {
     }
 
     void onRefusal(Candidate disperser, long nowMillis) {
-        disperser.restsUntilMillis = nowMillis + leastMillis;
+        disperser.restsUntilMillis = nowMillis + 2 * leastMillis;
     }
 
     /**
      * The disperser has not got a parcel ordered in time. Parcels that it was handed before its last failure tell nothing new.
      *
      * @param alone whether another disperser might have done better
+     * @param ledgerKeptUp whether seals were prompt, so that the fault seems to be the disperser's
      */
-    void onFailure(Candidate disperser, long handedMillis, boolean alone, long nowMillis) {
+    void onFailure(Candidate disperser, long handedMillis, boolean alone, boolean ledgerKeptUp, long nowMillis) {
         if (handedMillis < disperser.failedMillis) {
             return;
         }
@@ -123,13 +135,40 @@ final class DisperserChoice {
                     ? Math.min(PAUSE_GROWTH * pauseMillis, AVOIDED_MILLIS)
                     : leastMillis;
             closedMillis = nowMillis;
-            opensMillis = nowMillis + pauseMillis;
+            ownLaneOnProbation = true;
+            opensMillis = nowMillis + (ledgerKeptUp ? AVOIDED_MILLIS : pauseMillis);
         }
+    }
+
+    /**
+     * If the own lane has done no better than the shortcut for a whole pause, certifying is slow for everybody. The client then
+     * returns to the shortcut, which costs the ledger less, and allows it one deadline more than before.
+     */
+    void onOwnLaneNoBetter(long nowMillis) {
+        ownLaneOnProbation = false;
+        opensMillis = Math.min(opensMillis, Math.max(closedMillis + pauseMillis, congestedMillis + leastMillis));
+        graceMillis = Math.min(graceMillis(nowMillis) + deadlineMillis, MOST_GRACE_DEADLINES * deadlineMillis);
+        gracedMillis = nowMillis;
+    }
+
+    /** The first parcels in the own lane do not count, since a run of faulty leaders could hold those up too. */
+    boolean isTestOfOwnLane(long launchedMillis) {
+        return ownLaneOnProbation && launchedMillis >= closedMillis + deadlineMillis;
+    }
+
+    void onPromptInOwnLane() {
+        ownLaneOnProbation = false;
+    }
+
+    /** How much longer than usual a disperser may take. */
+    long graceMillis(long nowMillis) {
+        return nowMillis - gracedMillis < 2 * AVOIDED_MILLIS ? graceMillis : 0;
     }
 
     /** The shortcut draws on the spare, which overloaded executors give up first. A return would only be late again. */
     void onCongestion(long nowMillis) {
         if (nowMillis < opensMillis) {
+            congestedMillis = nowMillis;
             opensMillis = Math.max(opensMillis, nowMillis + leastMillis);
         }
     }

@@ -48,6 +48,9 @@ public final class Parcel {
     /** Whether the parcel has left a silent disperser for another, which it does only once. */
     boolean hedged;
 
+    /** How often it has left a disperser for any reason. */
+    int moves;
+
     /** When the parcel was last chosen for a trial of the shortcut. */
     long triedMillis = LedgerClock.NEVER;
 

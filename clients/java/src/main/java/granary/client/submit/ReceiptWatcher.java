@@ -109,6 +109,10 @@ public final class ReceiptWatcher {
         }
     }
 
+    boolean isLinkFull() {
+        return link.isFull();
+    }
+
     /** A later parcel needs no review until it is late. */
     long newestSavedParcel() {
         return newestSavedParcel;
@@ -125,6 +129,15 @@ public final class ReceiptWatcher {
         return host.clock().steadyMillis() - 2 * delayMillis - lagMillis >= askedMillis;
     }
 
+    /** Since when an honest executor has had an open watch, and so has been sending each seal as soon as it could. */
+    long quorumWatchingSinceMillis(List<Parcel> launched) {
+        return launched.stream()
+                .filter(parcel -> parcel.number > newestSavedParcel)
+                .mapToLong(parcel -> parcel.watching.sampledMillis)
+                .min()
+                .orElse(Long.MAX_VALUE);
+    }
+
     void review(List<Parcel> launched, boolean congested) {
         long nowMillis = host.clock().steadyMillis();
         long patienceMillis = congested ? deadlineMillis : delayMillis;
@@ -137,10 +150,10 @@ public final class ReceiptWatcher {
             }
             widenIfHidden(parcel, patienceMillis);
             if (!progress.widened && (progress.sampleUrgent || (progress.sampleDue && samples.waitMillis(nowMillis) == 0))) {
+                samples.spend(progress.sampleUrgent ? 0 : sampleCost, nowMillis);
                 progress.sampleUrgent = false;
                 progress.sampleDue = false;
                 progress.sampledMillis = Math.min(progress.sampledMillis, nowMillis);
-                samples.spend(sampleCost, nowMillis);
                 keys.add(parcel.firstOpenKey());
             }
         }

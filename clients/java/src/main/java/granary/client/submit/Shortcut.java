@@ -1,5 +1,6 @@
 package granary.client.submit;
 
+import java.util.Map;
 import granary.client.peer.LedgerClock;
 import granary.client.peer.PeerHealth;
 import granary.client.submit.DisperserChoice.Candidate;
@@ -29,6 +30,9 @@ import org.jspecify.annotations.Nullable;
 final class Shortcut {
     /** An own lane that saves nothing for this long has failed. A stuck parcel is handed to a disperser at most this often. */
     private static final long TRIAL_INTERVAL_MILLIS = 10_000;
+
+    /** A parcel moves to another disperser at most this often, and then goes in the own lane. */
+    private static final int MAX_MOVES = 3;
 
     private final Host host;
     private final Timing timing;
@@ -76,17 +80,19 @@ final class Shortcut {
     }
 
     /** Returns whether the node owed a reply about so many parcels. It may take back a promise, so each can have two. */
-    boolean onReply(NodeId node, SubmitReply reply, LongFunction<@Nullable Parcel> parcels) {
+    boolean onReply(NodeId node, SubmitReply reply, Map<Long, Parcel> parcels) {
         Candidate disperser = choice.find(node).orElse(null);
-        if (disperser == null || reply.parcels().isEmpty() || reply.parcels().size() > disperser.unanswered) {
+        int answers = Math.max(1, reply.parcels().size());
+        if (disperser == null || answers > disperser.unanswered) {
             return false;
         }
         long nowMillis = host.clock().steadyMillis();
-        disperser.unanswered -= reply.parcels().size();
+        disperser.unanswered -= answers;
         disperser.heardMillis = nowMillis;
         choice.onSignOfLife(disperser, nowMillis);
-        for (long number : reply.parcels()) {
-            Parcel parcel = parcels.apply(number);
+        boolean withdrawn = reply.intent() == Intent.WITHDRAWN;
+        for (long number : withdrawn ? List.copyOf(parcels.keySet()) : reply.parcels()) {
+            Parcel parcel = parcels.get(number);
             if (parcel == null || !disperser.equals(parcel.disperser)) {
                 continue;
             }
@@ -94,7 +100,7 @@ final class Shortcut {
                 choice.onRefusal(disperser, nowMillis);
                 moveOn(parcel);
             } else if (parcel.intent != Intent.BEST_EFFORT) {
-                parcel.intent = reply.intent();
+                parcel.intent = withdrawn ? Intent.BEST_EFFORT : reply.intent();
             }
         }
         return true;
@@ -114,8 +120,9 @@ final class Shortcut {
                 && choice.choose(disperser, nowMillis).isPresent()) {
             choice.onSilence(disperser, nowMillis);
             for (Parcel each : launched) {
-                if (disperser.equals(each.disperser) && each.intent == null && !each.hedged) {
+                if (disperser.equals(each.disperser) && !each.hedged && !isLikelyDispersed(each)) {
                     each.hedged = true;
+                    each.intent = null;
                     moveOn(each);
                 }
             }
@@ -124,7 +131,7 @@ final class Shortcut {
 
     /** Whether the ledger has gone on without a parcel that a disperser has promised to keep. */
     boolean isPassedOver(Parcel parcel, long nowMillis) {
-        return ledger.progress().hasPassed(countsFromMillis(parcel), nowMillis)
+        return ledger.progress().hasPassed(countsFromMillis(parcel) + choice.graceMillis(nowMillis), nowMillis)
                 || nowMillis - parcel.handedMillis >= timing.batchLifetimeMillis();
     }
 
@@ -137,7 +144,8 @@ final class Shortcut {
     void onFailure(Parcel parcel, long nowMillis) {
         if (parcel.disperser != null) {
             boolean alone = !parcel.hedged && parcel.intent != Intent.BEST_EFFORT;
-            choice.onFailure(parcel.disperser, parcel.handedMillis, alone, nowMillis);
+            boolean ledgerKeptUp = parcel.intent != Intent.BEST_EFFORT && ledger.progress().queueMillis() <= timing.viewDeadlineMillis();
+            choice.onFailure(parcel.disperser, parcel.handedMillis, alone, ledgerKeptUp, nowMillis);
             parcel.disperser = null;
         }
     }
@@ -161,6 +169,18 @@ final class Shortcut {
         }
     }
 
+    /** Whether the ledger has gone on without a parcel of the own lane too, so that the dispersers may be blameless. */
+    boolean mayClearDispersers(Parcel parcel, long nowMillis) {
+        return parcel.late
+                && !parcel.byShortcut
+                && choice.isTestOfOwnLane(parcel.launchedMillis)
+                && ledger.progress().hasPassed(parcel.launchedMillis, nowMillis);
+    }
+
+    void clearDispersers(long nowMillis) {
+        choice.onOwnLaneNoBetter(nowMillis);
+    }
+
     void onCongestion(long nowMillis) {
         if (ownLaneSaves(nowMillis)) {
             choice.onCongestion(nowMillis);
@@ -174,6 +194,9 @@ final class Shortcut {
         } else if (parcel.isLaunched()) {
             ownLaneSavedMillis = nowMillis;
             ownLaneHopedMillis = nowMillis;
+            if (!parcel.late) {
+                choice.onPromptInOwnLane();
+            }
         }
     }
 
@@ -187,17 +210,21 @@ final class Shortcut {
         });
     }
 
-    /** A promised parcel that is already late has most likely been dispersed, and waits for the ledger. */
     void disconnected(NodeId node, List<Parcel> launched) {
         for (Parcel parcel : launched) {
-            if (parcel.disperser != null && parcel.disperser.node.equals(node) && !(parcel.isPromised() && parcel.late)) {
+            if (parcel.disperser != null && parcel.disperser.node.equals(node) && !isLikelyDispersed(parcel)) {
                 moveOn(parcel);
             }
         }
     }
 
+    /** A promised parcel that is already late waits for the ledger, and no longer needs its disperser. */
+    private static boolean isLikelyDispersed(Parcel parcel) {
+        return parcel.isPromised() && parcel.late;
+    }
+
     private void moveOn(Parcel parcel) {
-        if (offer(parcel)) {
+        if (++parcel.moves <= MAX_MOVES && offer(parcel)) {
             host.monitor().count("client.moved_to_another_disperser", parcel.openCount());
         } else {
             parcel.disperser = null;

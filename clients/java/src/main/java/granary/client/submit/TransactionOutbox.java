@@ -1,5 +1,7 @@
 package granary.client.submit;
 
+import granary.protocol.message.ClientMessage.SubmitReply;
+import granary.protocol.message.ClientMessage.SubmitReply.Intent;
 import granary.client.answer.Answer;
 import granary.client.outcome.LapsedTransactions;
 import granary.client.outcome.OpenOutcomeQueries;
@@ -166,8 +168,10 @@ public final class TransactionOutbox implements OpenOutcomeQueries<PendingTransa
     }
 
     /** Returns whether that node was handed so many parcels. */
-    public boolean onReply(NodeId disperser, ClientMessage.SubmitReply reply) {
-        return shortcut.onReply(disperser, reply, parcels::get);
+    public boolean onReply(NodeId disperser, SubmitReply reply) {
+        // The shortcut would take transfers faster than a full link brings their results, where the own lane's upload holds them back.
+        boolean isDoubted = reply.intent() == Intent.PROMISED && receiptWatcher.isLinkFull() && ledger.isCurrent();
+        return shortcut.onReply(disperser, isDoubted ? new SubmitReply(Intent.BEST_EFFORT, reply.parcels()) : reply, parcels);
     }
 
     public List<Parcel> launched() {
@@ -303,21 +307,36 @@ public final class TransactionOutbox implements OpenOutcomeQueries<PendingTransa
             if (isPunctual && shortcut.lacksReply(parcel, nowMillis)) {
                 shortcut.hedgeIfSilent(parcel, launched(), nowMillis);
             }
-            boolean passedOver = parcel.isPromised() && shortcut.isPassedOver(parcel, nowMillis);
-            if (nowMillis >= parcel.overdueMillis || (passedOver && !parcel.late)) {
-                onDeadline(parcel, congested, nowMillis);
-            }
-            boolean promiseWithdrawn = parcel.late && parcel.disperser != null && !parcel.isPromised();
-            if (promiseWithdrawn || (passedOver && receiptWatcher.hasSearched(parcel, ledger.lagMillis()))) {
-                parcel.overdueMillis = nowMillis + receiptDeadlineMillis;
-                copy(parcel, nowMillis);
-            }
-            sender.sendCopyIfDue(parcel);
+            review(parcel, congested, nowMillis);
         }
+        ledger.progress().onQuorumWatching(receiptWatcher.quorumWatchingSinceMillis(launched));
         receiptWatcher.review(launched, congested);
         send();
         reviewing = false;
         keepReviewing();
+    }
+
+    /** A quorum is asked about a promised parcel a round trip early, so that its copy can still leave at the deadline. */
+    private void review(Parcel parcel, boolean congested, long nowMillis) {
+        boolean passedOver = parcel.isPromised() && shortcut.isPassedOver(parcel, nowMillis);
+        boolean searchDue = parcel.isPromised()
+                && !parcel.late
+                && (passedOver || nowMillis >= parcel.overdueMillis - 2 * timing.delayMillis() - REVIEW_MILLIS);
+        if (searchDue || nowMillis >= parcel.overdueMillis) {
+            onDeadline(parcel, congested, nowMillis);
+        }
+        boolean promiseWithdrawn = parcel.late && parcel.disperser != null && !parcel.isPromised();
+        if (promiseWithdrawn || (passedOver && isMissing(parcel))) {
+            parcel.overdueMillis = nowMillis + receiptDeadlineMillis;
+            copy(parcel, nowMillis);
+        } else if (shortcut.mayClearDispersers(parcel, nowMillis) && isMissing(parcel)) {
+            shortcut.clearDispersers(nowMillis);
+        }
+        sender.sendCopyIfDue(parcel);
+    }
+
+    private boolean isMissing(Parcel parcel) {
+        return receiptWatcher.hasSearched(parcel, ledger.progress().queueMillis());
     }
 
     private void onDeadline(Parcel parcel, boolean congested, long nowMillis) {

@@ -59,8 +59,10 @@ public sealed interface ClientMessage extends Message {
             PROMISED,
             /** It tries for one receipt deadline, because its lane is oversubscribed, or some of the transactions cannot run. */
             BEST_EFFORT,
-            /** It has dropped them, because it has no room or is behind the chain. */
-            REFUSED
+            /** It has dropped them, because it has no room, is behind the chain, or has a lane that leaders pass over. */
+            REFUSED,
+            /** Leaders have begun to pass over its lane, so all that it has promised is now a best effort. This names no parcels. */
+            WITHDRAWN
         }
 
         public SubmitReply {

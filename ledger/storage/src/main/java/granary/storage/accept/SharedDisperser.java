@@ -1,5 +1,6 @@
 package granary.storage.accept;
 
+import granary.protocol.genesis.Timing;
 import granary.protocol.certificate.BatchHeader;
 import granary.protocol.chain.Block;
 import granary.protocol.chain.ChainSegment;
@@ -42,12 +43,13 @@ public final class SharedDisperser implements Disperser.Owner {
         private final ClientId client;
         private final long parcel;
         private final List<Bytes> transactions;
-        private final long untilMillis;
+        private final long takenMillis = host.clock().steadyMillis();
+        private final boolean promised;
         private boolean incomplete;
 
-        ClientSubmission(ClientId client, Submit submit, long untilMillis) {
+        ClientSubmission(ClientId client, Submit submit, boolean promised) {
             this.client = client;
-            this.untilMillis = untilMillis;
+            this.promised = promised;
             parcel = submit.parcel();
             transactions = new ArrayList<>(submit.transactions());
         }
@@ -64,7 +66,9 @@ public final class SharedDisperser implements Disperser.Owner {
 
         @Override
         public boolean isWanted() {
-            return host.clock().steadyMillis() < untilMillis;
+            Timing timing = identity.epoch().timing();
+            boolean isKept = promised && takenMillis > withdrawnMillis;
+            return host.clock().steadyMillis() - takenMillis < (isKept ? timing.batchLifetimeMillis() : timing.receiptDeadlineMillis());
         }
 
         /**
@@ -89,6 +93,11 @@ public final class SharedDisperser implements Disperser.Owner {
     private final Disperser disperser;
     private final SubmitReplies replies;
     private final SubmitRates rates;
+    private final LaneStarvation starvation;
+
+    /** When the node last took back all its promises. */
+    private long withdrawnMillis = Long.MIN_VALUE;
+
     private final long maxWaitingBytesEach;
 
     public SharedDisperser(
@@ -100,6 +109,7 @@ public final class SharedDisperser implements Disperser.Owner {
         this.readiness = readiness;
         disperser = new Disperser(identity.self(), identity.signer(), identity.verifier(), host, 1, this);
         replies = new SubmitReplies(host, identity.epoch());
+        starvation = new LaneStarvation(identity.epoch(), identity.self());
         rates = new SubmitRates(identity.epoch().capacity());
         int members = Collections.frequency(
                 identity.epoch().capacity().dispersers(), identity.self().index());
@@ -113,17 +123,21 @@ public final class SharedDisperser implements Disperser.Owner {
         long nowMillis = host.clock().steadyMillis();
         if (!epoch.hasLane(identity.self()) || epoch.disperserOf(client.member()).isEmpty()) {
             host.monitor().blame(client, Fault.UNEXPECTED_MESSAGE);
-        } else if (hasRoomFor(client.member(), nowMillis) && (readiness.maySign() || !replies.areSent())) {
+        } else if (hasRoomFor(client.member(), nowMillis) && (isWorking() || !replies.areSent())) {
             int bytes = submit.transactions().stream().mapToInt(Bytes::length).sum();
             rates.charge(client.member(), submit.transactions().size(), bytes, nowMillis);
             boolean promised = replies.areSent() && !rates.isOversubscribed(nowMillis);
-            long keptMillis = promised ? epoch.timing().batchLifetimeMillis() : epoch.timing().receiptDeadlineMillis();
+            starvation.onSubmit(ledgerMillis());
             replies.add(client, submit.parcel(), promised ? Intent.PROMISED : Intent.BEST_EFFORT);
-            disperser.submit(new ClientSubmission(client, submit, nowMillis + keptMillis));
+            disperser.submit(new ClientSubmission(client, submit, promised));
         } else {
             host.monitor().count("submits_dropped", 1);
             replies.add(client, submit.parcel(), Intent.REFUSED);
         }
+    }
+
+    private boolean isWorking() {
+        return readiness.maySign() && !starvation.isStarved();
     }
 
     private boolean hasRoomFor(int member, long nowMillis) {
@@ -143,13 +157,23 @@ public final class SharedDisperser implements Disperser.Owner {
     }
 
     public void onFollowed(ChainSegment segment) {
+        boolean wasStarved = starvation.isStarved();
         for (Block block : segment.blocks()) {
+            starvation.onFinal(block, quotas.unorderedBatches(identity.self()) > 0);
             for (BatchHeader batch : block.batches()) {
                 if (batch.disperser().equals(identity.self())) {
                     disperser.onOrdered(batch.id());
                 }
             }
         }
+        if (starvation.isStarved() && !wasStarved) {
+            withdrawnMillis = host.clock().steadyMillis();
+            replies.withdrawPromises();
+        }
+    }
+
+    public void onDisconnected(ClientId client) {
+        replies.forget(client);
     }
 
     public void onWanted(NodeId holder, PiecesWanted wanted) {

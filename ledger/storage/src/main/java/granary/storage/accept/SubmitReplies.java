@@ -1,5 +1,7 @@
 package granary.storage.accept;
 
+import java.util.Set;
+import java.util.LinkedHashSet;
 import granary.protocol.genesis.ClientId;
 import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.ProtocolVersions;
@@ -19,6 +21,7 @@ final class SubmitReplies {
     private final Host host;
     private final Epoch epoch;
     private final Map<Subject, List<Long>> waiting = new LinkedHashMap<>();
+    private final Set<ClientId> promised = new LinkedHashSet<>();
     private boolean due;
 
     SubmitReplies(Host host, Epoch epoch) {
@@ -39,9 +42,11 @@ final class SubmitReplies {
             due = true;
             host.clock().after(epoch.timing().tickMillis(), () -> {
                 due = false;
-                waiting.forEach(this::send);
-                waiting.clear();
+                sendWaiting();
             });
+        }
+        if (intent == SubmitReply.Intent.PROMISED) {
+            promised.add(client);
         }
         var subject = new Subject(client, intent);
         List<Long> parcels = waiting.computeIfAbsent(subject, _ -> new ArrayList<>());
@@ -50,6 +55,21 @@ final class SubmitReplies {
             send(subject, parcels);
             waiting.remove(subject);
         }
+    }
+
+    void withdrawPromises() {
+        sendWaiting();
+        promised.forEach(client -> send(new Subject(client, SubmitReply.Intent.WITHDRAWN), List.of()));
+        promised.clear();
+    }
+
+    void forget(ClientId client) {
+        promised.remove(client);
+    }
+
+    private void sendWaiting() {
+        waiting.forEach(this::send);
+        waiting.clear();
     }
 
     private void send(Subject subject, List<Long> parcels) {

@@ -147,6 +147,13 @@ public final class TestGenesis {
                 this, genesis().capacity(), new Volumes(blocks), genesis().version());
     }
 
+    /** All members share storage node 0, so a member whose disperser fails has only its own lane. */
+    public TestGenesis withOneDisperser() {
+        Capacity now = genesis().capacity();
+        return with(new Capacity(
+                now.perSecond(), now.reservations(), Collections.nCopies(now.dispersers().size(), 0), now.limits()));
+    }
+
     /** The same keys and accounts, in a network that starts with that version of the protocol. */
     public TestGenesis atVersion(int version) {
         return new TestGenesis(this, genesis().capacity(), genesis().volumes(), version);

@@ -19,7 +19,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Whom the client asks, and when. All times are simulated. */
+/** Whom the client asks, and when, if the charter names only one disperser. All times are simulated. */
 class FailOverTest {
     private static final NodeId OWN_EXECUTOR = NodeId.execution(0);
 
@@ -220,15 +220,12 @@ class FailOverTest {
 
     @ParameterizedTest
     @ValueSource(ints = {600, 900, 1200, 1400, 1600, 2000, 5000})
-    void returnsToItsDisperserWithinTwoSecondsOfAStallOfTheLedger(int stallMillis) {
+    void aStallOfTheLedgerCausesNoCopy(int stallMillis) {
         stage.load(1000);
         stage.ordering = false;
         stage.load(stallMillis);
         stage.ordering = true;
         stage.load(2000);
-        assertThat(stage.inOwnLane()).isPositive();
-
-        stage.storage.ownLane.clear();
 
         assertSettledWithin(400, stage.load(1000));
         assertThat(stage.inOwnLane()).isZero();

@@ -30,7 +30,7 @@ class LateLedgerTest {
     private static final int GAP_MILLIS = 50;
 
     private final Simulation ledger = new Simulation(
-                    1, new TestGenesis(NetworkSize.SMALL, Timing.STANDARD, TestGenesis.ACCOUNTS))
+                    1, new TestGenesis(NetworkSize.SMALL, Timing.STANDARD, TestGenesis.ACCOUNTS).withOneDisperser())
             .start()
             .awaitReady();
     private final SimWorld world = ledger.world();
@@ -99,18 +99,16 @@ class LateLedgerTest {
     }
 
     @Test
-    void aMemberReturnsToADisperserThatHasCaughtUpWhileTheLedgerIsStillLate() {
+    void aStallOfOrderingWhileExecutorsLagCausesNoCopy() {
         world.allowWaitsOf(10_000);
         world.links().delay(message -> message.carries(Outcomes.class) ? 900 : 0);
         ledger.ordering().forEach(SimNode::pause);
         pay(1500);
         ledger.ordering().forEach(SimNode::resume);
-        pay(4000);
-        long copies = inOwnLane();
 
-        pay(5000);
+        pay(9000);
 
-        assertThat(inOwnLane()).isPositive().isLessThan(copies + 10);
+        assertThat(inOwnLane()).isZero();
     }
 
     private void pay(long millis) {

@@ -1,5 +1,9 @@
 package granary.testbed.scenario.client;
 
+import granary.protocol.message.ChainMessage.Tip;
+import granary.protocol.message.ChainMessage.TipRequest;
+import granary.protocol.chain.BlockHeader;
+import granary.client.peer.LinkProbe;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import granary.client.ClientMachine;
@@ -70,8 +74,8 @@ final class Stage {
     private boolean lastBlockHadBatches;
     private long queueFreeMillis;
 
-    Stage(NetworkSize size, Timing timing) {
-        keys = new TestGenesis(size, timing, TestGenesis.ACCOUNTS);
+    private Stage(TestGenesis keys) {
+        this.keys = keys;
         genesis = keys.genesis();
         world = new SimWorld(7, keys);
         chain = new ScriptedProofs(keys, world.wallMillis());
@@ -81,6 +85,15 @@ final class Stage {
         client = world.startClient(0, host -> new ClientMachine(keys.verifier(), 0, keys.memberSigner(0), host));
         order();
         world.runFor(1500);
+    }
+
+    /** The member has no other shared disperser to turn to. */
+    Stage(NetworkSize size, Timing timing) {
+        this(new TestGenesis(size, timing, TestGenesis.ACCOUNTS).withOneDisperser());
+    }
+
+    static Stage withNineDispersers() {
+        return new Stage(new TestGenesis(NetworkSize.FULL, Timing.STANDARD, TestGenesis.ACCOUNTS));
     }
 
     Stage(NetworkSize size) {
@@ -201,6 +214,12 @@ final class Stage {
                                 read.request(),
                                 chain.seal(),
                                 chain.account(read.range().first())));
+            }
+        });
+        scripted.on(TipRequest.class, (_, request) -> {
+            var tip = new Tip(request.nonce(), BlockHeader.first(genesis), null, null);
+            if (LinkProbe.isAnswer(tip)) {
+                voices.get(executor).accept(tip);
             }
         });
         puppets.put(executor, scripted);

@@ -1,5 +1,6 @@
 package granary.testbed.scenario.client;
 
+import granary.testbed.sim.TestGenesis;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import granary.client.answer.Answer;
@@ -16,7 +17,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A client dates its own batches by the ledger's time, which it must know whatever anybody's clock says. */
 class WrongClocksTest {
-    private final Simulation ledger = Simulation.small(1);
+    private final Simulation ledger = new Simulation(1, new TestGenesis(NetworkSize.SMALL).withOneDisperser()).start().awaitReady();
 
     @ParameterizedTest
     @CsvSource({"3000, false", "10000, false", "3000, true", "10000, true"})

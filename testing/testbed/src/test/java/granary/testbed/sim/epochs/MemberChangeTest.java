@@ -1,5 +1,6 @@
 package granary.testbed.sim.epochs;
 
+import granary.protocol.message.ClientMessage.Submit;
 import static granary.testbed.sim.epochs.Boundaries.replayFromGenesis;
 import static granary.testbed.sim.epochs.Boundaries.running;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -56,7 +57,7 @@ class MemberChangeTest {
         new SimAmendment(world).admit().enact();
 
         assertThat(((Answer.Saved) ledger.await(early)).outcome()).isEqualTo(Outcome.SETTLED);
-        ledger.disperser(0).crash();
+        world.links().drop(message -> message.carries(Submit.class));
         assertThat(answerTo(client, ledger.transfer(0, FIRST_ACCOUNT, 7)))
                 .as("in its own lane")
                 .isInstanceOf(Answer.Saved.class);
