@@ -8,4 +8,4 @@ Five defences against liars each took overload for an attack, and answered it wi
 
 ## Tests
 
-`NoCliffTest`, `FailOverTest.returnsToItsDisperserWithinTwoSecondsOfAStallOfTheLedger`, and the two tests of a late ledger in `WayBackTest`.
+`NoCliffTest`, `FailOverTest.aStallOfTheLedgerCausesNoCopy`, and the two tests of a late ledger in `WayBackTest`.

@@ -3,7 +3,7 @@
  * {@link granary.client.ClientMachine} is its logic, which the simulator runs too.
  *
  * <p>Transactions leave in parcels. Each parcel is submitted to one disperser and watched at one executor. If its
- * receipts are late, the client disperses it itself and asks five executors. Sending twice is harmless, because an id
+ * receipts are late, the client asks five executors. If the ledger has gone on without it, the client disperses it itself. Sending twice is harmless, because an id
  * runs at most once.
  *
  * <ul>

@@ -32,8 +32,8 @@ class WaitingChecksTest {
     private final Host host = new Host(
             ports, ports, ports, ports, new SplittableRandom(1), new FixedMembership(ports.verifier.epoch(), ports));
     private final PeerHealth health = new PeerHealth(host);
-    private final ResponseVerifier checks =
-            new ResponseVerifier(SampleGenesis.VERIFIER, host, health, new LedgerClock(ports, SampleGenesis.GENESIS.timing()));
+    private final ResponseVerifier checks = new ResponseVerifier(
+            SampleGenesis.VERIFIER, host, health, new LedgerClock(ports, SampleGenesis.GENESIS.timing()));
     private final List<Integer> checked = new ArrayList<>();
 
     @Test

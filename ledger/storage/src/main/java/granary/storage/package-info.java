@@ -5,13 +5,13 @@
  * <h2>The protocol</h2>
  *
  * <ol>
- *   <li>A batch travels in a lane: a member's own, or that of the {@code SharedDisperser} which the charter gives the member.
+ *   <li>A batch travels in a lane: a member's own, or that of a {@code SharedDisperser}.
  *       Its disperser checks the transactions, codes them into 60 pieces of which any 20 rebuild them, and signs the header.
  *   <li>Each node's {@code PieceReceiver} takes its piece if {@code PieceAdmission} and the {@code LaneQuotas} allow. Once a tick it
  *       syncs all that it took to the {@code PieceStore}, and its {@code PieceForwarder} sends them on to the executors
  *       that have chosen this node. While blocks are slow, it sends them to all.
  *   <li>The {@code Acknowledger} then signs once for all those pieces, and sends that to every orderer that wants it. Forty
- *       acknowledgements that name a batch certify it. The disperser only tells its clients once it is ordered.
+ *       acknowledgements that name a batch certify it. The disperser only tells its clients whether it keeps their parcels.
  *       {@code LoneAcknowledgements} repeats the promise for one batch alone, to an orderer that finds the others too
  *       large for a certificate.
  *   <li>The {@code PieceServer} hands pieces to executors, repairing nodes and members, but never to an orderer.

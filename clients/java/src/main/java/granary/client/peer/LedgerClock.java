@@ -2,11 +2,11 @@ package granary.client.peer;
 
 import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.Timing;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 import granary.protocol.port.Clock;
 import granary.protocol.state.Seal;
 import granary.protocol.verify.Verified;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tracks the ledger's height and estimates its time, from the seals that this client has verified. It measures ledger

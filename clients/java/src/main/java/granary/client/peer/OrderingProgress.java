@@ -1,8 +1,8 @@
 package granary.client.peer;
 
-import granary.protocol.genesis.Timing;
 import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.MerkleTree;
+import granary.protocol.genesis.Timing;
 import granary.protocol.state.Seal;
 import java.util.List;
 
@@ -96,7 +96,8 @@ public final class OrderingProgress {
 
     /** Whether the ledger has gone on without what was sent at that time, or has been idle when it should have run it. */
     public boolean hasPassed(long sentMillis, long nowMillis) {
-        return reachMillis >= sentMillis || (nowMillis >= idleFromMillis && nowMillis - sentMillis >= allowanceMillis() + timing.tickMillis());
+        return reachMillis >= sentMillis
+                || (nowMillis >= idleFromMillis && nowMillis - sentMillis >= allowanceMillis() + timing.tickMillis());
     }
 
     /** One executor can hold seals back, so a lag counts only if one has lately been seen while a quorum was watching. */

@@ -1,15 +1,15 @@
 package granary.client.submit;
 
 import granary.client.peer.LedgerClock;
+import granary.protocol.codec.Bytes;
 import granary.protocol.message.ClientMessage;
+import granary.protocol.message.ClientMessage.SubmitReply;
 import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionKey;
 import java.util.ArrayList;
 import java.util.List;
-import granary.protocol.codec.Bytes;
-import org.jspecify.annotations.Nullable;
-import granary.protocol.message.ClientMessage.SubmitReply;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A group of transactions that are submitted, watched and timed together, so that messages and timers are few.

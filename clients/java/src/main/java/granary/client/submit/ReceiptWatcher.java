@@ -125,7 +125,8 @@ public final class ReceiptWatcher {
     boolean hasSearched(Parcel parcel, long lagMillis) {
         Progress progress = parcel.watching;
         progress.sampleUrgent = progress.sampledMillis == Long.MAX_VALUE;
-        long askedMillis = progress.firstSavedMillis == Long.MAX_VALUE ? progress.sampledMillis : progress.widenedMillis;
+        long askedMillis =
+                progress.firstSavedMillis == Long.MAX_VALUE ? progress.sampledMillis : progress.widenedMillis;
         return host.clock().steadyMillis() - 2 * delayMillis - lagMillis >= askedMillis;
     }
 
@@ -149,7 +150,8 @@ public final class ReceiptWatcher {
                 progress.firstSavedMillis = Math.min(progress.firstSavedMillis, nowMillis);
             }
             widenIfHidden(parcel, patienceMillis);
-            if (!progress.widened && (progress.sampleUrgent || (progress.sampleDue && samples.waitMillis(nowMillis) == 0))) {
+            if (!progress.widened
+                    && (progress.sampleUrgent || (progress.sampleDue && samples.waitMillis(nowMillis) == 0))) {
                 samples.spend(progress.sampleUrgent ? 0 : sampleCost, nowMillis);
                 progress.sampleUrgent = false;
                 progress.sampleDue = false;

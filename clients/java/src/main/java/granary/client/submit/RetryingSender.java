@@ -9,7 +9,6 @@ import granary.protocol.dispersal.Submission;
 import granary.protocol.genesis.MemberId;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Timing;
-import granary.protocol.message.ClientMessage;
 import granary.protocol.message.StorageMessage.LaneShared;
 import granary.protocol.message.StorageMessage.PiecesWanted;
 import granary.protocol.port.Host;
@@ -17,7 +16,6 @@ import granary.protocol.verify.Fault;
 import granary.protocol.verify.Verifier;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.BiConsumer;
 
 /**

@@ -1,6 +1,5 @@
 package granary.client.submit;
 
-import java.util.Map;
 import granary.client.peer.LedgerClock;
 import granary.client.peer.PeerHealth;
 import granary.client.submit.DisperserChoice.Candidate;
@@ -13,11 +12,10 @@ import granary.protocol.message.ClientMessage.SubmitReply.Intent;
 import granary.protocol.port.Host;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.function.LongFunction;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Hands parcels to shared dispersers, and moves them to another when one is silent, refuses them or loses its link. That adds no
@@ -49,7 +47,8 @@ final class Shortcut {
     /** The newest parcel that a disperser was handed and of which something has been saved. */
     private long newestSavedParcel = -1;
 
-    Shortcut(Epoch epoch, int member, Host host, PeerHealth peerHealth, LedgerClock ledger, Consumer<Parcel> toOwnLane) {
+    Shortcut(
+            Epoch epoch, int member, Host host, PeerHealth peerHealth, LedgerClock ledger, Consumer<Parcel> toOwnLane) {
         this.host = host;
         this.ledger = ledger;
         this.toOwnLane = toOwnLane;
@@ -144,7 +143,8 @@ final class Shortcut {
     void onFailure(Parcel parcel, long nowMillis) {
         if (parcel.disperser != null) {
             boolean alone = !parcel.hedged && parcel.intent != Intent.BEST_EFFORT;
-            boolean ledgerKeptUp = parcel.intent != Intent.BEST_EFFORT && ledger.progress().queueMillis() <= timing.viewDeadlineMillis();
+            boolean ledgerKeptUp = parcel.intent != Intent.BEST_EFFORT
+                    && ledger.progress().queueMillis() <= timing.viewDeadlineMillis();
             choice.onFailure(parcel.disperser, parcel.handedMillis, alone, ledgerKeptUp, nowMillis);
             parcel.disperser = null;
         }

@@ -1,7 +1,5 @@
 package granary.client.submit;
 
-import granary.protocol.message.ClientMessage.SubmitReply;
-import granary.protocol.message.ClientMessage.SubmitReply.Intent;
 import granary.client.answer.Answer;
 import granary.client.outcome.LapsedTransactions;
 import granary.client.outcome.OpenOutcomeQueries;
@@ -11,10 +9,10 @@ import granary.protocol.certificate.BatchHeader;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Timing;
 import granary.protocol.keys.Claim;
-import granary.protocol.message.ClientMessage;
+import granary.protocol.message.ClientMessage.SubmitReply;
+import granary.protocol.message.ClientMessage.SubmitReply.Intent;
 import granary.protocol.port.Clock;
 import granary.protocol.port.Host;
-import granary.protocol.port.Workers;
 import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionId;
 import granary.protocol.transaction.TransactionKey;
@@ -169,9 +167,11 @@ public final class TransactionOutbox implements OpenOutcomeQueries<PendingTransa
 
     /** Returns whether that node was handed so many parcels. */
     public boolean onReply(NodeId disperser, SubmitReply reply) {
-        // The shortcut would take transfers faster than a full link brings their results, where the own lane's upload holds them back.
+        // The shortcut would take transfers faster than a full link brings their results, where the own lane's upload
+        // holds them back.
         boolean isDoubted = reply.intent() == Intent.PROMISED && receiptWatcher.isLinkFull() && ledger.isCurrent();
-        return shortcut.onReply(disperser, isDoubted ? new SubmitReply(Intent.BEST_EFFORT, reply.parcels()) : reply, parcels);
+        return shortcut.onReply(
+                disperser, isDoubted ? new SubmitReply(Intent.BEST_EFFORT, reply.parcels()) : reply, parcels);
     }
 
     public List<Parcel> launched() {
@@ -363,7 +363,8 @@ public final class TransactionOutbox implements OpenOutcomeQueries<PendingTransa
         long through = Math.max(receiptWatcher.newestSavedParcel(), sender.newestWithEndedCopy());
         return parcels.values().stream()
                 .takeWhile(Parcel::isLaunched)
-                .takeWhile(parcel -> parcel.number <= through || nowMillis - parcel.launchedMillis >= shortcut.replyMillis())
+                .takeWhile(parcel ->
+                        parcel.number <= through || nowMillis - parcel.launchedMillis >= shortcut.replyMillis())
                 .toList();
     }
 

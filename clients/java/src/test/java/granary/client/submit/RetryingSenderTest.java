@@ -1,6 +1,5 @@
 package granary.client.submit;
 
-import granary.protocol.verify.Fault;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import granary.client.SampleGenesis;
@@ -8,6 +7,7 @@ import granary.client.ScriptedExecutors;
 import granary.client.peer.LedgerClock;
 import granary.client.peer.PeerHealth;
 import granary.protocol.genesis.Timing;
+import granary.protocol.verify.Fault;
 import org.junit.jupiter.api.Test;
 
 class RetryingSenderTest {

@@ -271,7 +271,10 @@ public final class Disperser {
         long cutMillis = nextCutTime();
         host.workers().run(() -> code(batch, cutMillis), cut -> {
             coding = false;
-            List<Submission> submissions = batch.stream().map(TransactionIntake.Checked::submission).distinct().toList();
+            List<Submission> submissions = batch.stream()
+                    .map(TransactionIntake.Checked::submission)
+                    .distinct()
+                    .toList();
             cut.ifPresentOrElse(
                     signed -> leaveAt(leavesMillis, () -> disperse(signed, submissions)),
                     () -> submissions.stream().filter(Submission::isWanted).forEach(Submission::unsigned));

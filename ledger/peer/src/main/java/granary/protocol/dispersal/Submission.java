@@ -1,6 +1,5 @@
 package granary.protocol.dispersal;
 
-import granary.protocol.certificate.BatchHeader;
 import granary.protocol.codec.Bytes;
 import granary.protocol.verify.Fault;
 import java.util.List;

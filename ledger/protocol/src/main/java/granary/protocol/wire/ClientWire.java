@@ -25,7 +25,6 @@ import granary.protocol.message.ClientMessage.ListRequest;
 import granary.protocol.message.ClientMessage.Listed;
 import granary.protocol.message.ClientMessage.Lookup;
 import granary.protocol.message.ClientMessage.NotIndexed;
-import granary.protocol.message.ClientMessage.SubmitReply;
 import granary.protocol.message.ClientMessage.Outcomes;
 import granary.protocol.message.ClientMessage.Read;
 import granary.protocol.message.ClientMessage.Refusals;
@@ -33,6 +32,7 @@ import granary.protocol.message.ClientMessage.RefusalsRequest;
 import granary.protocol.message.ClientMessage.Span;
 import granary.protocol.message.ClientMessage.SpanRequest;
 import granary.protocol.message.ClientMessage.Submit;
+import granary.protocol.message.ClientMessage.SubmitReply;
 import granary.protocol.message.ClientMessage.Watch;
 import granary.protocol.register.LeafRange;
 import granary.protocol.register.ProvenRecords;
@@ -60,7 +60,9 @@ final class ClientWire {
         Client.Builder out = Client.newBuilder();
         return switch (message) {
             case SubmitReply(var intent, var parcels) ->
-                out.setSubmitReply(Client.SubmitReply.newBuilder().setIntent(intent.ordinal()).addAllParcels(parcels));
+                out.setSubmitReply(Client.SubmitReply.newBuilder()
+                        .setIntent(intent.ordinal())
+                        .addAllParcels(parcels));
             case Submit(var parcel, var transactions) ->
                 out.setSubmit(Client.Submit.newBuilder()
                         .setParcel(parcel)
@@ -143,7 +145,9 @@ final class ClientWire {
                                 .map(ProtobufFields::unpackBytes)
                                 .toList());
             case SUBMIT_REPLY ->
-                new SubmitReply(intentOf(in.getSubmitReply().getIntent()), in.getSubmitReply().getParcelsList());
+                new SubmitReply(
+                        intentOf(in.getSubmitReply().getIntent()),
+                        in.getSubmitReply().getParcelsList());
             case WATCH -> new Watch(unpackAll(bounded(in.getWatch().getKeysList()), TransactionKey::read));
             case OUTCOMES ->
                 new Outcomes(

@@ -40,7 +40,8 @@ final class LaneStarvation {
 
     void onFinal(Block block, boolean hasUnordered) {
         long timeMillis = block.header().timeMillis();
-        if (!hasUnordered || block.batches().stream().anyMatch(batch -> batch.disperser().equals(self))) {
+        if (!hasUnordered
+                || block.batches().stream().anyMatch(batch -> batch.disperser().equals(self))) {
             waitingSinceMillis = hasUnordered ? timeMillis : Long.MAX_VALUE;
             passedWeight = 0;
         } else if (timeMillis - dueMillis > waitingSinceMillis) {

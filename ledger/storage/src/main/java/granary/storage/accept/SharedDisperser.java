@@ -1,6 +1,5 @@
 package granary.storage.accept;
 
-import granary.protocol.genesis.Timing;
 import granary.protocol.certificate.BatchHeader;
 import granary.protocol.chain.Block;
 import granary.protocol.chain.ChainSegment;
@@ -8,8 +7,11 @@ import granary.protocol.codec.Bytes;
 import granary.protocol.dispersal.Disperser;
 import granary.protocol.dispersal.Submission;
 import granary.protocol.genesis.ClientId;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.Timing;
 import granary.protocol.message.ClientMessage.Submit;
+import granary.protocol.message.ClientMessage.SubmitReply.Intent;
 import granary.protocol.message.StorageMessage;
 import granary.protocol.message.StorageMessage.PiecesWanted;
 import granary.protocol.port.Host;
@@ -21,8 +23,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
-import granary.protocol.genesis.Epoch;
-import granary.protocol.message.ClientMessage.SubmitReply.Intent;
 
 /**
  * Batches and disperses transactions in this node's lane. It serves the members that the charter assigns to it, and any other as a
@@ -68,7 +68,8 @@ public final class SharedDisperser implements Disperser.Owner {
         public boolean isWanted() {
             Timing timing = identity.epoch().timing();
             boolean isKept = promised && takenMillis > withdrawnMillis;
-            return host.clock().steadyMillis() - takenMillis < (isKept ? timing.batchLifetimeMillis() : timing.receiptDeadlineMillis());
+            return host.clock().steadyMillis() - takenMillis
+                    < (isKept ? timing.batchLifetimeMillis() : timing.receiptDeadlineMillis());
         }
 
         /**
@@ -121,7 +122,8 @@ public final class SharedDisperser implements Disperser.Owner {
     public void onSubmit(ClientId client, Submit submit) {
         Epoch epoch = identity.epoch();
         long nowMillis = host.clock().steadyMillis();
-        if (!epoch.hasLane(identity.self()) || epoch.disperserOf(client.member()).isEmpty()) {
+        if (!epoch.hasLane(identity.self())
+                || epoch.disperserOf(client.member()).isEmpty()) {
             host.monitor().blame(client, Fault.UNEXPECTED_MESSAGE);
         } else if (hasRoomFor(client.member(), nowMillis) && (isWorking() || !replies.areSent())) {
             int bytes = submit.transactions().stream().mapToInt(Bytes::length).sum();
@@ -153,10 +155,14 @@ public final class SharedDisperser implements Disperser.Owner {
     }
 
     private boolean isGuest(int member) {
-        return identity.epoch().capacity().dispersers().get(member) != identity.self().index();
+        return identity.epoch().capacity().dispersers().get(member)
+                != identity.self().index();
     }
 
     public void onFollowed(ChainSegment segment) {
+        if (!identity.epoch().hasLane(identity.self())) {
+            return;
+        }
         boolean wasStarved = starvation.isStarved();
         for (Block block : segment.blocks()) {
             starvation.onFinal(block, quotas.unorderedBatches(identity.self()) > 0);

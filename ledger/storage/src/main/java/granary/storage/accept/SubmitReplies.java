@@ -1,7 +1,5 @@
 package granary.storage.accept;
 
-import java.util.Set;
-import java.util.LinkedHashSet;
 import granary.protocol.genesis.ClientId;
 import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.ProtocolVersions;
@@ -11,8 +9,10 @@ import granary.protocol.message.ClientMessage.SubmitReply;
 import granary.protocol.port.Host;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** Tells a disperser's clients what it does with their parcels. Refusals leave at once, and the other replies once a tick. */
 final class SubmitReplies {

@@ -151,7 +151,10 @@ public final class TestGenesis {
     public TestGenesis withOneDisperser() {
         Capacity now = genesis().capacity();
         return with(new Capacity(
-                now.perSecond(), now.reservations(), Collections.nCopies(now.dispersers().size(), 0), now.limits()));
+                now.perSecond(),
+                now.reservations(),
+                Collections.nCopies(now.dispersers().size(), 0),
+                now.limits()));
     }
 
     /** The same keys and accounts, in a network that starts with that version of the protocol. */

@@ -1,11 +1,11 @@
 package granary.testbed.byzantine.storage;
 
-import granary.protocol.genesis.ProtocolVersions;
 import granary.protocol.batch.BatchCode;
 import granary.protocol.codec.Bytes;
 import granary.protocol.genesis.MemberId;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Principal;
+import granary.protocol.genesis.ProtocolVersions;
 import granary.protocol.message.ClientMessage.Submit;
 import granary.testbed.byzantine.plan.AttackIntensity;
 import granary.testbed.byzantine.plan.Lie;
@@ -152,12 +152,10 @@ public final class FloodingDisperser extends ByzantineBehaviour {
             List<NodeId> dispersers = context.genesis().version() < ProtocolVersions.THIRD
                     ? context.genesis().disperserOf(member).stream().toList()
                     : context.genesis().dispersers();
-            dispersers.stream()
-                    .filter(context.host().network()::hasRoom)
-                    .forEach(disperser -> {
-                        context.told();
-                        context.send(disperser, new Submit(junk.transactions()));
-                    });
+            dispersers.stream().filter(context.host().network()::hasRoom).forEach(disperser -> {
+                context.told();
+                context.send(disperser, new Submit(junk.transactions()));
+            });
         }
     }
 }

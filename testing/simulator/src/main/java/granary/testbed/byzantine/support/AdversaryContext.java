@@ -1,15 +1,15 @@
 package granary.testbed.byzantine.support;
 
-import granary.protocol.genesis.ProtocolVersions;
-import granary.protocol.message.ClientMessage.Submit;
-import granary.protocol.message.ClientMessage.SubmitReply;
 import granary.protocol.batch.BatchCode;
 import granary.protocol.crypto.Signature;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
 import granary.protocol.genesis.Principal;
+import granary.protocol.genesis.ProtocolVersions;
 import granary.protocol.genesis.Signable;
+import granary.protocol.message.ClientMessage.Submit;
+import granary.protocol.message.ClientMessage.SubmitReply;
 import granary.protocol.message.Message;
 import granary.protocol.port.Host;
 import granary.protocol.port.NodeIdentity;

@@ -25,7 +25,8 @@ class CrowdedLaneTest {
     private static final int TRANSFERS_PER_SECOND = 80;
     private static final long TIMEOUT_MILLIS = 10_000;
 
-    private final TestGenesis keys = new TestGenesis(NetworkSize.SMALL, Timing.STANDARD, TestGenesis.ACCOUNTS).withOneDisperser();
+    private final TestGenesis keys =
+            new TestGenesis(NetworkSize.SMALL, Timing.STANDARD, TestGenesis.ACCOUNTS).withOneDisperser();
     private final SimWorld world = new SimWorld(1, keys);
 
     @ParameterizedTest

@@ -6,9 +6,9 @@ import granary.client.answer.Answer;
 import granary.client.peer.ExecutorSelector;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Timing;
-import granary.protocol.message.ClientMessage.SubmitReply;
 import granary.protocol.message.ClientMessage.Outcomes;
 import granary.protocol.message.ClientMessage.Submit;
+import granary.protocol.message.ClientMessage.SubmitReply;
 import granary.testbed.sim.NetworkSize;
 import granary.testbed.sim.SimMessage;
 import granary.testbed.sim.SimNode;
@@ -21,7 +21,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A member leaves its disperser only if the disperser, and not the ledger, has made its receipts late. */
@@ -87,7 +86,9 @@ class LateLedgerTest {
                 handed.incrementAndGet();
                 world.links()
                         .inject(new SimMessage(
-                                message.to(), message.from(), new SubmitReply(SubmitReply.Intent.PROMISED, List.of(submit.parcel()))));
+                                message.to(),
+                                message.from(),
+                                new SubmitReply(SubmitReply.Intent.PROMISED, List.of(submit.parcel()))));
             }
             return message.carries(Submit.class);
         });

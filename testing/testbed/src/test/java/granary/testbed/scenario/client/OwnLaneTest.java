@@ -39,7 +39,9 @@ class OwnLaneTest {
     private static final long OWN_LANE_MILLIS = 350;
 
     private final Simulation ledger = new Simulation(
-                    3, new TestGenesis(new NetworkSize(4, 12, 4), Timing.STANDARD, TestGenesis.ACCOUNTS).withOneDisperser())
+                    3,
+                    new TestGenesis(new NetworkSize(4, 12, 4), Timing.STANDARD, TestGenesis.ACCOUNTS)
+                            .withOneDisperser())
             .start()
             .awaitReady();
     private final SimWorld world = ledger.world();

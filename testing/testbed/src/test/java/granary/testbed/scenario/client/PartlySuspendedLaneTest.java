@@ -21,7 +21,9 @@ class PartlySuspendedLaneTest {
     @ValueSource(ints = {0, 4})
     void theMemberGoesBackToItsHealthyDisperser(int restarted) {
         Simulation ledger = new Simulation(
-                        3, new TestGenesis(new NetworkSize(4, 12, 4), Timing.STANDARD, TestGenesis.ACCOUNTS).withOneDisperser())
+                        3,
+                        new TestGenesis(new NetworkSize(4, 12, 4), Timing.STANDARD, TestGenesis.ACCOUNTS)
+                                .withOneDisperser())
                 .start()
                 .awaitReady();
         SimWorld world = ledger.world();

@@ -1,13 +1,13 @@
 package granary.testbed.scenario.client;
 
-import granary.protocol.message.ClientMessage.SubmitReply;
-import granary.protocol.message.ClientMessage.SubmitReply.Intent;
 import granary.protocol.batch.Piece;
 import granary.protocol.certificate.BatchHeader;
 import granary.protocol.crypto.Hash;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
 import granary.protocol.message.ClientMessage.Submit;
+import granary.protocol.message.ClientMessage.SubmitReply;
+import granary.protocol.message.ClientMessage.SubmitReply.Intent;
 import granary.protocol.message.StorageMessage.PiecesOffered;
 import granary.protocol.message.StorageMessage.PiecesWanted;
 import granary.protocol.message.StorageMessage.Store;

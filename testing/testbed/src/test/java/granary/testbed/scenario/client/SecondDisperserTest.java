@@ -1,6 +1,5 @@
 package granary.testbed.scenario.client;
 
-import granary.testbed.sim.SimMessage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import granary.client.answer.Answer;
@@ -9,6 +8,7 @@ import granary.protocol.genesis.Timing;
 import granary.protocol.message.ClientMessage.Submit;
 import granary.protocol.message.ClientMessage.SubmitReply;
 import granary.testbed.scenario.client.Stage.Call;
+import granary.testbed.sim.SimMessage;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;

@@ -1,18 +1,18 @@
 package granary.testbed.scenario.client;
 
-import granary.protocol.message.ChainMessage.Tip;
-import granary.protocol.message.ChainMessage.TipRequest;
-import granary.protocol.chain.BlockHeader;
-import granary.client.peer.LinkProbe;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import granary.client.ClientMachine;
 import granary.client.answer.Answer;
 import granary.client.answer.RangeReading;
+import granary.client.peer.LinkProbe;
+import granary.protocol.chain.BlockHeader;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
 import granary.protocol.genesis.Timing;
+import granary.protocol.message.ChainMessage.Tip;
+import granary.protocol.message.ChainMessage.TipRequest;
 import granary.protocol.message.ClientMessage.Absent;
 import granary.protocol.message.ClientMessage.BlockResults;
 import granary.protocol.message.ClientMessage.Displaced;
@@ -248,7 +248,9 @@ final class Stage {
     private void order() {
         world.after(BLOCK_MILLIS, this::order);
         // As in the real ledger, a block with batches is followed by another at once.
-        boolean due = !certified.isEmpty() || lastBlockHadBatches || world.wallMillis() - chain.seal().timeMillis() >= IDLE_BLOCK_MILLIS;
+        boolean due = !certified.isEmpty()
+                || lastBlockHadBatches
+                || world.wallMillis() - chain.seal().timeMillis() >= IDLE_BLOCK_MILLIS;
         if (ordering && due) {
             long timeMillis = world.wallMillis();
             List<TransactionKey> block = certified.stream()

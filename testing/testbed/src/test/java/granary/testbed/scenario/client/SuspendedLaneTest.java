@@ -23,7 +23,9 @@ class SuspendedLaneTest {
     @Test
     void realHoldersSayThatTheLaneIsSuspendedAndTheDisperserThenSavesItsTransfers() {
         Simulation ledger = new Simulation(
-                        3, new TestGenesis(new NetworkSize(4, 12, 4), Timing.STANDARD, TestGenesis.ACCOUNTS).withOneDisperser())
+                        3,
+                        new TestGenesis(new NetworkSize(4, 12, 4), Timing.STANDARD, TestGenesis.ACCOUNTS)
+                                .withOneDisperser())
                 .start()
                 .awaitReady();
         SimWorld world = ledger.world();

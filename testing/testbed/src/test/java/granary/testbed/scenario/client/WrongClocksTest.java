@@ -1,6 +1,5 @@
 package granary.testbed.scenario.client;
 
-import granary.testbed.sim.TestGenesis;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import granary.client.answer.Answer;
@@ -9,6 +8,7 @@ import granary.protocol.message.ClientMessage.Submit;
 import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionId;
 import granary.testbed.sim.NetworkSize;
+import granary.testbed.sim.TestGenesis;
 import granary.testbed.sim.ledger.Simulation;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -17,7 +17,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A client dates its own batches by the ledger's time, which it must know whatever anybody's clock says. */
 class WrongClocksTest {
-    private final Simulation ledger = new Simulation(1, new TestGenesis(NetworkSize.SMALL).withOneDisperser()).start().awaitReady();
+    private final Simulation ledger = new Simulation(1, new TestGenesis(NetworkSize.SMALL).withOneDisperser())
+            .start()
+            .awaitReady();
 
     @ParameterizedTest
     @CsvSource({"3000, false", "10000, false", "3000, true", "10000, true"})

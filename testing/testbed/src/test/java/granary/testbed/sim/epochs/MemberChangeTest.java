@@ -1,6 +1,5 @@
 package granary.testbed.sim.epochs;
 
-import granary.protocol.message.ClientMessage.Submit;
 import static granary.testbed.sim.epochs.Boundaries.replayFromGenesis;
 import static granary.testbed.sim.epochs.Boundaries.running;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -13,6 +12,7 @@ import granary.protocol.genesis.ClientId;
 import granary.protocol.genesis.MemberId;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.message.ClientMessage;
+import granary.protocol.message.ClientMessage.Submit;
 import granary.protocol.message.MembershipMessage;
 import granary.protocol.message.Message;
 import granary.protocol.message.StorageMessage;

@@ -43,15 +43,13 @@ class NoCliffTest {
 
     @Test
     @Slow(seconds = 70)
-    void membersAreBackOnTheShortcutSoonAfterTheBacklogOfAPause() {
+    void membersStayOnTheShortcutThroughAPauseOfExecutionAndItsBacklog() {
         var pause = new PlannedFault(0, NodeFault.PAUSE, new FaultTarget.Range(TargetRole.EXECUTION, 0, 12), 1500);
         var run = new LoadRun(plan(30_000, 12).withFaults(List.of(pause)));
-        var inOwnLanes = new ArrayList<Long>();
-        IntStream.of(9000, 12_000).forEach(millis -> run.at(millis, () -> inOwnLanes.add(inOwnLanes(run))));
 
         LoadReport report = run.run();
 
-        assertThat(inOwnLanes.getLast()).isPositive().isEqualTo(inOwnLanes.getFirst());
+        assertThat(inOwnLanes(run)).isZero();
         assertThat(worstP99Millis(report, 9, 12)).isLessThan(350);
         assertThat(report.dispersedOverTransactionBytes()).isLessThan(1.1);
     }
