@@ -57,6 +57,7 @@ final class DisperserChoice {
     private long congestedMillis = LedgerClock.NEVER;
     private long pauseMillis;
     private long graceMillis;
+    private long savedLateMillis = LedgerClock.NEVER;
     private long gracedMillis = LedgerClock.NEVER;
 
     /** Whether the own lane has yet to show, since the shortcut was closed, that it does better or no better. */
@@ -160,9 +161,14 @@ final class DisperserChoice {
         ownLaneOnProbation = false;
     }
 
-    /** How much longer than usual a disperser may take. */
+    void onSavedLate(long nowMillis) {
+        savedLateMillis = nowMillis;
+    }
+
+    /** How much longer than usual a disperser may take. That lapses once nothing is late, and is tested again after a minute. */
     long graceMillis(long nowMillis) {
-        return nowMillis - gracedMillis < 2 * AVOIDED_MILLIS ? graceMillis : 0;
+        boolean isNeeded = nowMillis - Math.max(gracedMillis, savedLateMillis) < graceMillis + 2 * leastMillis;
+        return isNeeded && nowMillis - gracedMillis < 2 * AVOIDED_MILLIS ? graceMillis : 0;
     }
 
     /** The shortcut draws on the spare, which overloaded executors give up first. A return would only be late again. */

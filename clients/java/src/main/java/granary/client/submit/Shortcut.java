@@ -189,6 +189,9 @@ final class Shortcut {
 
     /** One of the parcel's transactions has run. */
     void saved(Parcel parcel, long nowMillis) {
+        if (parcel.late) {
+            choice.onSavedLate(nowMillis);
+        }
         if (parcel.handedMillis != LedgerClock.NEVER) {
             newestSavedParcel = Math.max(newestSavedParcel, parcel.number);
         } else if (parcel.isLaunched()) {

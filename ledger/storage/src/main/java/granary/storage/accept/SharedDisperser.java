@@ -128,7 +128,8 @@ public final class SharedDisperser implements Disperser.Owner {
         } else if (hasRoomFor(client.member(), nowMillis) && (isWorking() || !replies.areSent())) {
             int bytes = submit.transactions().stream().mapToInt(Bytes::length).sum();
             rates.charge(client.member(), submit.transactions().size(), bytes, nowMillis);
-            boolean promised = replies.areSent() && !rates.isOversubscribed(nowMillis);
+            boolean promised =
+                    replies.areSent() && submit.parcel() != Submit.UNNUMBERED && !rates.isOversubscribed(nowMillis);
             starvation.onSubmit(ledgerMillis());
             replies.add(client, submit.parcel(), promised ? Intent.PROMISED : Intent.BEST_EFFORT);
             disperser.submit(new ClientSubmission(client, submit, promised));

@@ -3,10 +3,13 @@ package granary.storage.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import granary.protocol.certificate.SignedHeader;
+import granary.protocol.chain.BlockBudget;
 import granary.protocol.codec.Bytes;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Timing;
+import granary.protocol.message.ClientMessage;
 import granary.protocol.message.ClientMessage.Submit;
+import granary.protocol.message.ClientMessage.SubmitReply;
 import granary.protocol.message.StorageMessage;
 import granary.protocol.message.StorageMessage.Acknowledged;
 import granary.protocol.message.StorageMessage.DeferAcknowledgements;
@@ -15,7 +18,6 @@ import granary.protocol.message.StorageMessage.PiecesWanted;
 import granary.protocol.message.StorageMessage.Store;
 import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionBody;
-import granary.protocol.verify.Fault;
 import granary.testbed.sim.ScriptedMachine;
 import granary.testbed.sim.SimNetwork;
 import granary.testbed.sim.SimNode;
@@ -49,15 +51,23 @@ class DispersalTest {
     }
 
     @Test
-    void aDisperserTakesTransactionsOnlyFromItsOwnMembers() {
+    void aDisperserServesAnotherOnesMemberOnlyWithinItsReservation() {
         var layer = new StorageLayer(StorageLayer.SMALL);
+        ScriptedMachine guest = layer.client(1);
+        Bytes transfer = layer.transfer();
+        guest.send(layer.ranked(0), new Submit(1, List.of(transfer)));
+        layer.await(() -> layer.isCertified(transfer));
 
-        layer.client(1).send(layer.ranked(0), new Submit(List.of(layer.transfer())));
-        layer.world.runFor(1000);
+        long depth = BlockBudget.depthOf(layer.world.genesis().capacity().reservationOf(1));
+        long last = 4 + depth / ClientMessage.MAX_ITEMS;
+        for (long parcel = 2; parcel <= last; parcel++) {
+            guest.send(layer.ranked(0), new Submit(parcel, Collections.nCopies(ClientMessage.MAX_ITEMS, Bytes.EMPTY)));
+        }
+        layer.world.runFor(200);
 
-        assertThat(layer.chain.certificates()).isEmpty();
-        assertThat(layer.node(0).monitor().metric("blamed." + Fault.UNEXPECTED_MESSAGE))
-                .isEqualTo(1);
+        assertThat(guest.received(SubmitReply.class))
+                .startsWith(new SubmitReply(SubmitReply.Intent.PROMISED, List.of(1L)))
+                .contains(new SubmitReply(SubmitReply.Intent.REFUSED, List.of(last)));
     }
 
     @Test
