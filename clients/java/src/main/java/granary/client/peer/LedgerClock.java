@@ -5,6 +5,8 @@ import granary.protocol.genesis.Timing;
 import granary.protocol.port.Clock;
 import granary.protocol.state.Seal;
 import granary.protocol.verify.Verified;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tracks the ledger's height and estimates its time, from the seals that this client has verified. It measures ledger
@@ -48,8 +50,12 @@ public final class LedgerClock {
 
     private long lagMillis;
 
-    public LedgerClock(Clock clock) {
+    private final OrderingProgress progress;
+    private @Nullable Seal highest;
+
+    public LedgerClock(Clock clock, Timing timing) {
         this.clock = clock;
+        progress = new OrderingProgress(timing);
     }
 
     /** Forgets the seals so far if the opening block shows that retired keys made one up. */
@@ -73,14 +79,20 @@ public final class LedgerClock {
         followClocksSetBack(seal, offset);
         measureLag(seal, offset);
         if (!first) {
+            progress.onSeal(Objects.requireNonNull(highest), seal, lagMillis, now);
             boolean quick = (seal.timeMillis() - sealedMillis) / (seal.height() - height) <= Timing.SLOW_BLOCK_MILLIS;
             slow = !quick && !wereQuick;
             wereQuick = quick;
         }
+        highest = seal;
         height = seal.height();
         sealedMillis = seal.timeMillis();
         heardMillis = now;
         presumedMillis = NEVER;
+    }
+
+    public OrderingProgress progress() {
+        return progress;
     }
 
     public long height() {

@@ -6,7 +6,10 @@ import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
 import granary.protocol.genesis.Principal;
+import granary.protocol.genesis.ProtocolVersions;
 import granary.protocol.genesis.Signable;
+import granary.protocol.message.ClientMessage.Submit;
+import granary.protocol.message.ClientMessage.SubmitReply;
 import granary.protocol.message.Message;
 import granary.protocol.port.Host;
 import granary.protocol.port.NodeIdentity;
@@ -96,6 +99,13 @@ public record AdversaryContext(Lie lie, int place, AdversaryIdentity adversary, 
     /** Toward the honest machine. */
     public void deliver(Peer sender, Message message) {
         chain.deliverPast(place, sender, message);
+    }
+
+    /** Makes the client as patient as a disperser's word can, whatever becomes of the parcel. */
+    public void promise(Peer client, Submit submit) {
+        if (genesis().version() >= ProtocolVersions.THIRD) {
+            send(client, new SubmitReply(SubmitReply.Intent.PROMISED, List.of(submit.parcel())));
+        }
     }
 
     public void send(Peer to, Message message) {

@@ -6,9 +6,9 @@ import granary.client.answer.Answer;
 import granary.client.peer.ExecutorSelector;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Timing;
-import granary.protocol.message.ClientMessage.Ordered;
 import granary.protocol.message.ClientMessage.Outcomes;
 import granary.protocol.message.ClientMessage.Submit;
+import granary.protocol.message.ClientMessage.SubmitReply;
 import granary.testbed.sim.NetworkSize;
 import granary.testbed.sim.SimMessage;
 import granary.testbed.sim.SimNode;
@@ -21,7 +21,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A member leaves its disperser only if the disperser, and not the ledger, has made its receipts late. */
@@ -30,7 +29,7 @@ class LateLedgerTest {
     private static final int GAP_MILLIS = 50;
 
     private final Simulation ledger = new Simulation(
-                    1, new TestGenesis(NetworkSize.SMALL, Timing.STANDARD, TestGenesis.ACCOUNTS))
+                    1, new TestGenesis(NetworkSize.SMALL, Timing.STANDARD, TestGenesis.ACCOUNTS).withOneDisperser())
             .start()
             .awaitReady();
     private final SimWorld world = ledger.world();
@@ -75,8 +74,8 @@ class LateLedgerTest {
 
     /** One slow executor is no proof of overload, so the lie gains nothing from it. */
     @ParameterizedTest
-    @CsvSource({"1, 0", "1, 600", "1000000, 0", "1000000, 600"})
-    void aFalseReportDelaysNoCopyAndLosesTheMember(long reportedHeight, long ownExecutorsLagMillis) {
+    @ValueSource(longs = {0, 600})
+    void aFalsePromiseDelaysNoCopyAndLosesTheMember(long ownExecutorsLagMillis) {
         NodeId own = ExecutorSelector.order(world.genesis(), 0).getFirst();
         world.links()
                 .delay(message ->
@@ -87,7 +86,9 @@ class LateLedgerTest {
                 handed.incrementAndGet();
                 world.links()
                         .inject(new SimMessage(
-                                message.to(), message.from(), new Ordered(reportedHeight, List.of(submit.parcel()))));
+                                message.to(),
+                                message.from(),
+                                new SubmitReply(SubmitReply.Intent.PROMISED, List.of(submit.parcel()))));
             }
             return message.carries(Submit.class);
         });
@@ -99,18 +100,16 @@ class LateLedgerTest {
     }
 
     @Test
-    void aMemberReturnsToADisperserThatHasCaughtUpWhileTheLedgerIsStillLate() {
+    void aStallOfOrderingWhileExecutorsLagCausesNoCopy() {
         world.allowWaitsOf(10_000);
         world.links().delay(message -> message.carries(Outcomes.class) ? 900 : 0);
         ledger.ordering().forEach(SimNode::pause);
         pay(1500);
         ledger.ordering().forEach(SimNode::resume);
-        pay(4000);
-        long copies = inOwnLane();
 
-        pay(5000);
+        pay(9000);
 
-        assertThat(inOwnLane()).isPositive().isLessThan(copies + 10);
+        assertThat(inOwnLane()).isZero();
     }
 
     private void pay(long millis) {

@@ -5,10 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import granary.client.ClientMachine;
 import granary.client.answer.Answer;
 import granary.client.answer.RangeReading;
+import granary.client.peer.LinkProbe;
+import granary.protocol.chain.BlockHeader;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
 import granary.protocol.genesis.Timing;
+import granary.protocol.message.ChainMessage.Tip;
+import granary.protocol.message.ChainMessage.TipRequest;
 import granary.protocol.message.ClientMessage.Absent;
 import granary.protocol.message.ClientMessage.BlockResults;
 import granary.protocol.message.ClientMessage.Displaced;
@@ -67,10 +71,11 @@ final class Stage {
     private final List<ScriptedStorage.CertifiedKeys> certified = new ArrayList<>();
     private final List<Call> calls = new ArrayList<>();
     private int unanswered;
+    private boolean lastBlockHadBatches;
     private long queueFreeMillis;
 
-    Stage(NetworkSize size, Timing timing) {
-        keys = new TestGenesis(size, timing, TestGenesis.ACCOUNTS);
+    private Stage(TestGenesis keys) {
+        this.keys = keys;
         genesis = keys.genesis();
         world = new SimWorld(7, keys);
         chain = new ScriptedProofs(keys, world.wallMillis());
@@ -80,6 +85,15 @@ final class Stage {
         client = world.startClient(0, host -> new ClientMachine(keys.verifier(), 0, keys.memberSigner(0), host));
         order();
         world.runFor(1500);
+    }
+
+    /** The member has no other shared disperser to turn to. */
+    Stage(NetworkSize size, Timing timing) {
+        this(new TestGenesis(size, timing, TestGenesis.ACCOUNTS).withOneDisperser());
+    }
+
+    static Stage withNineDispersers() {
+        return new Stage(new TestGenesis(NetworkSize.FULL, Timing.STANDARD, TestGenesis.ACCOUNTS));
     }
 
     Stage(NetworkSize size) {
@@ -202,6 +216,12 @@ final class Stage {
                                 chain.account(read.range().first())));
             }
         });
+        scripted.on(TipRequest.class, (_, request) -> {
+            var tip = new Tip(request.nonce(), BlockHeader.first(genesis), null, null);
+            if (LinkProbe.isAnswer(tip)) {
+                voices.get(executor).accept(tip);
+            }
+        });
         puppets.put(executor, scripted);
     }
 
@@ -227,13 +247,17 @@ final class Stage {
 
     private void order() {
         world.after(BLOCK_MILLIS, this::order);
-        boolean due = !certified.isEmpty() || world.wallMillis() - chain.seal().timeMillis() >= IDLE_BLOCK_MILLIS;
+        // As in the real ledger, a block with batches is followed by another at once.
+        boolean due = !certified.isEmpty()
+                || lastBlockHadBatches
+                || world.wallMillis() - chain.seal().timeMillis() >= IDLE_BLOCK_MILLIS;
         if (ordering && due) {
             long timeMillis = world.wallMillis();
             List<TransactionKey> block = certified.stream()
                     .filter(batch -> batch.cutMillis() <= timeMillis && timeMillis <= batch.expiryMillis())
                     .flatMap(batch -> batch.keys().stream())
                     .toList();
+            lastBlockHadBatches = !block.isEmpty();
             certified.removeIf(batch -> batch.cutMillis() <= timeMillis);
             world.after(BLOCK_MILLIS / 2, () -> seal(timeMillis, block));
         }

@@ -12,6 +12,7 @@ import granary.protocol.genesis.ClientId;
 import granary.protocol.genesis.MemberId;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.message.ClientMessage;
+import granary.protocol.message.ClientMessage.Submit;
 import granary.protocol.message.MembershipMessage;
 import granary.protocol.message.Message;
 import granary.protocol.message.StorageMessage;
@@ -56,7 +57,7 @@ class MemberChangeTest {
         new SimAmendment(world).admit().enact();
 
         assertThat(((Answer.Saved) ledger.await(early)).outcome()).isEqualTo(Outcome.SETTLED);
-        ledger.disperser(0).crash();
+        world.links().drop(message -> message.carries(Submit.class));
         assertThat(answerTo(client, ledger.transfer(0, FIRST_ACCOUNT, 7)))
                 .as("in its own lane")
                 .isInstanceOf(Answer.Saved.class);
