@@ -1,5 +1,7 @@
 package granary.client.submit;
 
+import granary.protocol.port.Network;
+import java.util.stream.Stream;
 import granary.client.peer.LedgerClock;
 import granary.client.peer.PeerHealth;
 import granary.protocol.genesis.Epoch;
@@ -13,7 +15,7 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses the shared disperser for new parcels: the member's own, or else the next in the charter's order that has not lately
+ * Chooses the shared disperser for new parcels: the one that is advised at a light load, the member's own, or the next in the charter's order that has not lately
  * been silent, refused a parcel or failed one. When two fail in a row, the fault may be in them all. The shortcut is then
  * <b>closed</b> for a pause, and new parcels go straight to the member's own lane.
  */
@@ -47,6 +49,9 @@ final class DisperserChoice {
         }
     }
 
+    private final int member;
+    private final Network network;
+    private final List<NodeId> dispersers;
     private final PeerHealth peerHealth;
     private final List<Candidate> candidates;
     private final long deadlineMillis;
@@ -56,6 +61,10 @@ final class DisperserChoice {
     private long opensMillis = LedgerClock.NEVER;
     private long congestedMillis = LedgerClock.NEVER;
     private long pauseMillis;
+
+    /** The disperser that is tried first while the load is light. */
+    private Optional<Candidate> advised = Optional.empty();
+
     private long graceMillis;
     private long savedLateMillis = LedgerClock.NEVER;
     private long gracedMillis = LedgerClock.NEVER;
@@ -63,7 +72,10 @@ final class DisperserChoice {
     /** Whether the own lane has yet to show, since the shortcut was closed, that it does better or no better. */
     private boolean ownLaneOnProbation;
 
-    DisperserChoice(Epoch epoch, int member, PeerHealth peerHealth) {
+    DisperserChoice(Epoch epoch, int member, PeerHealth peerHealth, Network network) {
+        this.member = member;
+        this.network = network;
+        dispersers = epoch.dispersers();
         this.peerHealth = peerHealth;
         deadlineMillis = epoch.timing().receiptDeadlineMillis();
         leastMillis = LEAST_DEADLINES * deadlineMillis;
@@ -88,7 +100,7 @@ final class DisperserChoice {
     Optional<Candidate> choose(@Nullable Candidate except, long nowMillis) {
         return nowMillis < opensMillis
                 ? Optional.empty()
-                : candidates.stream()
+                : Stream.concat(advised.filter(each -> network.isConnected(each.node)).stream(), candidates.stream())
                         .filter(each -> !each.equals(except) && nowMillis >= each.restsUntilMillis)
                         .filter(each -> peerHealth.isUsable(each.node))
                         .min(Comparator.comparingLong(each -> Math.max(each.failedMillis, nowMillis - AVOIDED_MILLIS)));
@@ -99,6 +111,11 @@ final class DisperserChoice {
         return candidates.stream()
                 .filter(each -> peerHealth.isUsable(each.node))
                 .min(Comparator.comparingLong(each -> Math.max(each.failedMillis, each.restsUntilMillis)));
+    }
+
+    /** While fewer lanes suffice, the members share the first few dispersers. */
+    void onAdvice(int lanes) {
+        advised = lanes == 0 || lanes >= dispersers.size() ? Optional.empty() : find(dispersers.get(member % lanes));
     }
 
     void onSilence(Candidate disperser, long nowMillis) {

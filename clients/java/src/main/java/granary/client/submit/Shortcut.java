@@ -53,7 +53,7 @@ final class Shortcut {
         this.ledger = ledger;
         this.toOwnLane = toOwnLane;
         timing = epoch.timing();
-        choice = new DisperserChoice(epoch, member, peerHealth);
+        choice = new DisperserChoice(epoch, member, peerHealth, host.network());
     }
 
     /** Returns whether a disperser was handed the parcel. */
@@ -88,6 +88,9 @@ final class Shortcut {
         long nowMillis = host.clock().steadyMillis();
         disperser.unanswered -= answers;
         disperser.heardMillis = nowMillis;
+        if (reply.intent() == Intent.PROMISED) {
+            choice.onAdvice(reply.lanes());
+        }
         choice.onSignOfLife(disperser, nowMillis);
         boolean withdrawn = reply.intent() == Intent.WITHDRAWN;
         for (long number : withdrawn ? List.copyOf(parcels.keySet()) : reply.parcels()) {

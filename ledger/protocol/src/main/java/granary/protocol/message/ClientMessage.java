@@ -52,8 +52,10 @@ public sealed interface ClientMessage extends Message {
     /**
      * What a disperser does with these parcels. It proves nothing, and the seals will show whether it was true. A disperser sends
      * it from version 3 on.
+     *
+     * @param lanes how many of the charter's dispersers it advises members to use at the present load, or 0 for all
      */
-    record SubmitReply(Intent intent, List<Long> parcels) implements ClientMessage {
+    record SubmitReply(Intent intent, List<Long> parcels, int lanes) implements ClientMessage {
         public enum Intent {
             /** It keeps them until they are ordered, so a copy gains nothing while the ledger is late. */
             PROMISED,
@@ -67,7 +69,12 @@ public sealed interface ClientMessage extends Message {
 
         public SubmitReply {
             MalformedException.require(parcels.size() <= MAX_ITEMS, "a reply names too many parcels");
+            MalformedException.require(lanes >= 0, "a reply advises fewer than no lanes");
             parcels = List.copyOf(parcels);
+        }
+
+        public SubmitReply(Intent intent, List<Long> parcels) {
+            this(intent, parcels, 0);
         }
     }
 

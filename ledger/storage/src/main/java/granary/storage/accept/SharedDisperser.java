@@ -94,6 +94,7 @@ public final class SharedDisperser implements Disperser.Owner {
     private final Disperser disperser;
     private final SubmitReplies replies;
     private final SubmitRates rates;
+    private final LanesNeeded lanes;
     private final LaneStarvation starvation;
 
     /** When the node last took back all its promises. */
@@ -109,7 +110,8 @@ public final class SharedDisperser implements Disperser.Owner {
         this.quotas = quotas;
         this.readiness = readiness;
         disperser = new Disperser(identity.self(), identity.signer(), identity.verifier(), host, 1, this);
-        replies = new SubmitReplies(host, identity.epoch());
+        lanes = new LanesNeeded(identity.epoch(), host.clock().steadyMillis());
+        replies = new SubmitReplies(host, identity.epoch(), lanes::advice);
         starvation = new LaneStarvation(identity.epoch(), identity.self());
         rates = new SubmitRates(identity.epoch().capacity());
         int members = Collections.frequency(
@@ -130,6 +132,7 @@ public final class SharedDisperser implements Disperser.Owner {
             rates.charge(client.member(), submit.transactions().size(), bytes, nowMillis);
             boolean promised =
                     replies.areSent() && submit.parcel() != Submit.UNNUMBERED && !rates.isOversubscribed(nowMillis);
+            lanes.onSubmit(submit.transactions().size(), nowMillis);
             starvation.onSubmit(ledgerMillis());
             replies.add(client, submit.parcel(), promised ? Intent.PROMISED : Intent.BEST_EFFORT);
             disperser.submit(new ClientSubmission(client, submit, promised));
@@ -166,6 +169,7 @@ public final class SharedDisperser implements Disperser.Owner {
         }
         boolean wasStarved = starvation.isStarved();
         for (Block block : segment.blocks()) {
+            lanes.onFinal(block, host.clock().steadyMillis());
             starvation.onFinal(block, quotas.unorderedBatches(identity.self()) > 0);
             for (BatchHeader batch : block.batches()) {
                 if (batch.disperser().equals(identity.self())) {

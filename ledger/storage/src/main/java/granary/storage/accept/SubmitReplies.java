@@ -1,5 +1,6 @@
 package granary.storage.accept;
 
+import java.util.function.IntSupplier;
 import granary.protocol.genesis.ClientId;
 import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.ProtocolVersions;
@@ -20,11 +21,13 @@ final class SubmitReplies {
 
     private final Host host;
     private final Epoch epoch;
+    private final IntSupplier lanes;
     private final Map<Subject, List<Long>> waiting = new LinkedHashMap<>();
     private final Set<ClientId> promised = new LinkedHashSet<>();
     private boolean due;
 
-    SubmitReplies(Host host, Epoch epoch) {
+    SubmitReplies(Host host, Epoch epoch, IntSupplier lanes) {
+        this.lanes = lanes;
         this.host = host;
         this.epoch = epoch;
     }
@@ -74,7 +77,7 @@ final class SubmitReplies {
 
     private void send(Subject subject, List<Long> parcels) {
         if (host.network().hasRoom(subject.client())) {
-            host.network().send(subject.client(), new SubmitReply(subject.intent(), parcels));
+            host.network().send(subject.client(), new SubmitReply(subject.intent(), parcels, lanes.getAsInt()));
         }
     }
 }

@@ -1,0 +1,77 @@
+package granary.storage.accept;
+
+import granary.protocol.certificate.BatchHeader;
+import granary.protocol.chain.Block;
+import granary.protocol.genesis.Epoch;
+
+/**
+ * Advises clients how many of the shared dispersers to use. Every batch costs each holder, orderer and executor something, however
+ * thin it is, so a light load goes in few lanes. The advice rises at once with the load, and falls slowly.
+ */
+final class LanesNeeded {
+    /** One shared disperser is advised for so much weight a second. At half pace its batches are then nearly full. */
+    private static final int WEIGHT_OF_LANE = 5500;
+
+    /** With fewer holders than this a batch costs little, and every member keeps to its own disperser. */
+    private static final int LEAST_HOLDERS = 16;
+
+    /** The chain's load is measured over this time. */
+    private static final long CHAIN_MILLIS = 1000;
+
+    /** The advice falls only once the load has been lower for this long. */
+    private static final long FALL_MILLIS = 5000;
+
+    /** A disperser that is handed two lanes' load over this time advises all lanes, without waiting for the chain to show it. */
+    private static final long INTAKE_MILLIS = 200;
+
+    private final int all;
+    private final int least;
+    private int advised;
+    private long neededMillis;
+    private long chainFromMillis = Long.MIN_VALUE / 2;
+    private long chainWeight;
+    private long intakeFromMillis = Long.MIN_VALUE / 2;
+    private long intakeWeight;
+
+    LanesNeeded(Epoch epoch, long nowMillis) {
+        all = epoch.dispersers().size();
+        least = epoch.storage().size() < LEAST_HOLDERS ? all : 1;
+        advised = all;
+        neededMillis = nowMillis - FALL_MILLIS;
+    }
+
+    int advice() {
+        return advised;
+    }
+
+    void onFinal(Block block, long nowMillis) {
+        chainWeight += block.batches().stream().mapToInt(BatchHeader::weight).sum();
+        long elapsedMillis = block.header().timeMillis() - chainFromMillis;
+        if (elapsedMillis >= CHAIN_MILLIS) {
+            // A long gap is a stall or this node's start, and says nothing of the load.
+            if (elapsedMillis < 2 * CHAIN_MILLIS) {
+                need(Math.clamp(Math.ceilDiv(1000 * chainWeight / elapsedMillis, WEIGHT_OF_LANE), least, all), nowMillis);
+            }
+            chainFromMillis = block.header().timeMillis();
+            chainWeight = 0;
+        }
+    }
+
+    void onSubmit(int transactions, long nowMillis) {
+        if (nowMillis - intakeFromMillis >= INTAKE_MILLIS) {
+            intakeFromMillis = nowMillis;
+            intakeWeight = 0;
+        }
+        intakeWeight += transactions;
+        if (intakeWeight > 2 * WEIGHT_OF_LANE * INTAKE_MILLIS / 1000) {
+            need(all, nowMillis);
+        }
+    }
+
+    private void need(int lanes, long nowMillis) {
+        if (lanes >= advised || nowMillis - neededMillis >= FALL_MILLIS) {
+            advised = lanes;
+            neededMillis = nowMillis;
+        }
+    }
+}
