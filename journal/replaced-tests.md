@@ -1642,3 +1642,13 @@ which moved the moment of the halt. A trace showed that the executor had run and
 From the salvage on, the test now lets peers send only blocks above the highest that the executor had run. Its seed, load and limits are the same.
 
 `PacksTest.aHolderReadsItsFilesBeforeItSaysThatItIsVerified` puts the scrubber back to its first file, and now does that under the new scrubber's key. `FileScrubberTest` changed only in how it builds the scrubber.
+
+## Two tests that relied on a public order of leaders
+
+Both failed once [the chain chose the leaders](leader-order.md). `Cluster.leaderOf` now throws for a view that the chain has not decided, so no other test can rest on a wrong guess unnoticed.
+
+`PrivateFinalizationTest.orderingGoesOnWhateverAThirdOfTheOrderersDo` made liars of the leaders of two views ten laps ahead. It now fixes the liars first, and after those ten laps waits until two of them lead in a row. The attack and its limits are the same.
+
+`BackPressureTest.executorsThatTellTheLeaderOneThingAndTheVotersAnotherCannotMakeAProposalFail` allowed a weight of at most 200,000, which is exactly what one order of leaders gives.
+On `ce8b353f`, before the change, eleven other orders gave 200,000 to 225,000. The limit of 200,000 now holds in a second test, under version 2, whose order is fixed.
+Under version 3 the test keeps its lower limit and its demand that no view times out, and its upper limit is what the spare's window allows.

@@ -11,6 +11,7 @@ import granary.testbed.sim.NetworkSize;
 import granary.testbed.sim.SimNode;
 import granary.testbed.sim.SimProcess;
 import granary.testbed.sim.SimWorld;
+import granary.testbed.sim.TestGenesis;
 import java.util.List;
 import java.util.function.LongUnaryOperator;
 import java.util.function.ToLongFunction;
@@ -21,7 +22,7 @@ import org.junit.jupiter.api.Test;
 class BackPressureTest {
     private static final Principal SHARED = NodeId.storage(0);
 
-    private final Cluster cluster = new Cluster(new SimWorld(1, new NetworkSize(4, 4, 13)));
+    private Cluster cluster = new Cluster(new SimWorld(1, new NetworkSize(4, 4, 13)));
 
     @Test
     void stalledExecutionStopsTheSpareFirstAndTheReservationsAfterIt() {
@@ -62,6 +63,16 @@ class BackPressureTest {
         }
     }
 
+    /** How much passes depends on when the flattered orderer leads, which is fixed only before version 3. */
+    @Test
+    void executorsThatFlatterOneLeaderLetLittleMoreThrough() {
+        cluster = new Cluster(new SimWorld(1, new TestGenesis(new NetworkSize(4, 4, 13)).atVersion(2)));
+
+        executorsThatTellTheLeaderOneThingAndTheVotersAnotherCannotMakeAProposalFail();
+
+        assertThat(cluster.weightOf(SHARED)).isLessThanOrEqualTo(200_000L);
+    }
+
     /** One honest executor is far ahead of the other eight, so the liars can make five with it for whom they choose. */
     @Test
     void executorsThatTellTheLeaderOneThingAndTheVotersAnotherCannotMakeAProposalFail() {
@@ -78,7 +89,8 @@ class BackPressureTest {
 
         cluster.world.runFor(10_000);
 
-        assertThat(cluster.weightOf(SHARED)).isBetween(100_000L, 200_000L);
+        // A hundred blocks, of which any ten hold at most the spare's window.
+        assertThat(cluster.weightOf(SHARED)).isBetween(100_000L, 28_672L * 10);
         assertThat(cluster.orderers()).allMatch(node -> node.monitor().metric("views.timed_out") == 0);
     }
 

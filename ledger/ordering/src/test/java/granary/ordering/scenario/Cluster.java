@@ -105,6 +105,9 @@ final class Cluster {
                     view,
                     height -> chain.get((int) height - 1).header());
         }
+        if (!order.isSettled(view)) {
+            throw new IllegalStateException("the chain has not chosen the leader of view " + view + " yet");
+        }
         return world.node(order.leaderOf(view));
     }
 

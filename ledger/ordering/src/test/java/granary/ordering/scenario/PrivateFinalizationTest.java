@@ -82,11 +82,9 @@ class PrivateFinalizationTest {
     @ValueSource(ints = {7, 10})
     void orderingGoesOnWhateverAThirdOfTheOrderersDo(int size) {
         start(size);
-        long view = cluster.view() + 10L * size;
-        var chosen = new LinkedHashSet<>(List.of(cluster.leaderOf(view), cluster.leaderOf(view + 1)));
-        cluster.orderers().reversed().forEach(node -> chosen.add(node));
-        liars = chosen.stream().limit(faults()).toList();
-        SimNode victim = List.copyOf(chosen).getLast();
+        long earliestView = cluster.view() + 10L * size;
+        liars = cluster.orderers().subList(size - faults(), size);
+        SimNode victim = cluster.orderer(0);
         liars.forEach(SimNode::markFaulty);
 
         // They send the victim nothing, so it sometimes asks for history. A liar that is asked saves its answer.
@@ -97,6 +95,8 @@ class PrivateFinalizationTest {
             }
             return liars.contains(envelope.from()) && envelope.to() == victim;
         });
+        world.runUntil(() -> cluster.view() + 4 >= earliestView && twoLiarsLeadFrom(cluster.view() + 4), 120_000);
+        long view = cluster.view() + 4;
         world.runUntil(() -> victim.monitor().metric("view") >= view - 2, 120_000);
         assertThat(asked).as("liars that the victim has asked for history").isNotEmpty();
 
@@ -122,6 +122,10 @@ class PrivateFinalizationTest {
         late.lift();
 
         assertOrderingGoesOn();
+    }
+
+    private boolean twoLiarsLeadFrom(long view) {
+        return liars.contains(cluster.leaderOf(view)) && liars.contains(cluster.leaderOf(view + 1));
     }
 
     private void start(int size) {
