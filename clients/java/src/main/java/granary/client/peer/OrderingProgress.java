@@ -17,7 +17,7 @@ public final class OrderingProgress {
     /** A promptly sealed block that has results, or came on time, moves the reach by this percentage of a tick. A backlog drains at least as fast. */
     private static final int PROMPT_PERCENT = 150;
 
-    /** Other blocks move the reach by this percentage of the time between them. Their leaders may be faulty, or execution full. */
+    /** Other blocks move the reach by this percentage of the time between them. Their leaders may be faulty, or execution full. It is halved while seals lag by a whole deadline. */
     private static final int DOUBTFUL_PERCENT = 50;
 
     /** For how long after a quorum has confirmed that seals lag, one executor's late seals are taken at face value. */
@@ -72,9 +72,10 @@ public final class OrderingProgress {
         if (!heldBack) {
             long ticksMillis = blocks * timing.tickMillis();
             boolean onTime = elapsedMillis <= ticksMillis + timing.tickMillis() / 4;
+            int doubtfulPercent = queueMillis > timing.receiptDeadlineMillis() ? DOUBTFUL_PERCENT / 2 : DOUBTFUL_PERCENT;
             long stepMillis = prompt && (worked || onTime)
                     ? ticksMillis * PROMPT_PERCENT / 100
-                    : Math.min(elapsedMillis, 4 * ticksMillis) * DOUBTFUL_PERCENT / 100;
+                    : Math.min(elapsedMillis, 4 * ticksMillis) * doubtfulPercent / 100;
             reachMillis = Math.max(reachMillis, Math.min(reachMillis + stepMillis, dueMillis - allowanceMillis()));
         }
     }
@@ -82,6 +83,11 @@ public final class OrderingProgress {
     /** A quorum of executors, so an honest one too, has been sending every seal since that time. It may lie in the far future. */
     public void onQuorumWatching(long sinceMillis) {
         quorumSinceMillis = sinceMillis;
+    }
+
+    /** Whether a quorum of executors has lately shown that the whole ledger is late. */
+    public boolean isLedgerLate(long nowMillis) {
+        return nowMillis - lagConfirmedMillis < LAG_BELIEVED_MILLIS;
     }
 
     /** How long the newest sealed block waited for execution. The seal of an idle ledger may be old without having waited. */
@@ -106,7 +112,7 @@ public final class OrderingProgress {
         if (late && quorumSinceMillis <= nowMillis - 2 * timing.delayMillis()) {
             lagConfirmedMillis = nowMillis;
         }
-        return late && nowMillis - lagConfirmedMillis < LAG_BELIEVED_MILLIS;
+        return late && isLedgerLate(nowMillis);
     }
 
     /** The rest of the receipt deadline is for the wait for the next seal, and for asking other executors. */

@@ -116,9 +116,10 @@ final class Shortcut {
     /** A disperser that still answers for other parcels may be behind only because the client's own link is full. */
     void hedgeIfSilent(Parcel parcel, List<Parcel> launched, long nowMillis) {
         Candidate disperser = parcel.disperser;
+        long slackMillis = Math.min(ledger.progress().queueMillis(), timing.receiptDeadlineMillis());
         if (disperser != null
                 && !parcel.hedged
-                && nowMillis - disperser.heardMillis >= replyMillis()
+                && nowMillis - Math.max(disperser.heardMillis, parcel.handedMillis) >= replyMillis() + slackMillis
                 && choice.choose(disperser, nowMillis).isPresent()) {
             choice.onSilence(disperser, nowMillis);
             for (Parcel each : launched) {
@@ -129,6 +130,12 @@ final class Shortcut {
                 }
             }
         }
+    }
+
+    /** While the whole ledger is late, a disperser's reply may be late too, and the parcel waits as if it had been promised. */
+    boolean isEntrusted(Parcel parcel, long nowMillis) {
+        return parcel.isPromised()
+                || (parcel.disperser != null && parcel.intent == null && ledger.progress().isLedgerLate(nowMillis));
     }
 
     /** Whether the ledger has gone on without a parcel that a disperser has promised to keep. */

@@ -318,14 +318,15 @@ public final class TransactionOutbox implements OpenOutcomeQueries<PendingTransa
 
     /** A quorum is asked about a promised parcel a round trip early, so that its copy can still leave at the deadline. */
     private void review(Parcel parcel, boolean congested, long nowMillis) {
-        boolean passedOver = parcel.isPromised() && shortcut.isPassedOver(parcel, nowMillis);
+        boolean entrusted = shortcut.isEntrusted(parcel, nowMillis);
+        boolean passedOver = entrusted && shortcut.isPassedOver(parcel, nowMillis);
         boolean searchDue = parcel.isPromised()
                 && !parcel.late
                 && (passedOver || nowMillis >= parcel.overdueMillis - 2 * timing.delayMillis() - REVIEW_MILLIS);
         if (searchDue || nowMillis >= parcel.overdueMillis) {
             onDeadline(parcel, congested, nowMillis);
         }
-        boolean promiseWithdrawn = parcel.late && parcel.disperser != null && !parcel.isPromised();
+        boolean promiseWithdrawn = parcel.late && parcel.disperser != null && !entrusted;
         if (promiseWithdrawn || (passedOver && isMissing(parcel))) {
             parcel.overdueMillis = nowMillis + receiptDeadlineMillis;
             copy(parcel, nowMillis);
@@ -345,7 +346,7 @@ public final class TransactionOutbox implements OpenOutcomeQueries<PendingTransa
         if (parcel.disperser == null) {
             shortcut.onLateInOwnLane(parcel, this::launched, nowMillis);
         }
-        if (!parcel.isPromised()) {
+        if (!shortcut.isEntrusted(parcel, nowMillis)) {
             copy(parcel, nowMillis);
         }
         backOff(congested);

@@ -21,7 +21,7 @@ import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 
 /**
- * Chooses the batches of one block. Those that have places in the queue of {@link RoomReservations} come first, then any
+ * Chooses the batches of one block. Those that have places in the queue of {@link RoomReservations} come first. Shared lanes within their members' reservations may then fill half of the block. Next come any
  * others within their members' reservations, and then those that draw on the spare. In the last two passes the lane with
  * the least recent usage goes next, so a scarce spare is shared equally among those that wait for it.
  *
@@ -125,9 +125,12 @@ final class BatchSelection {
     /** Selects the batches, and charges the budget for them. */
     CertificateBuilder select() {
         var reserved = new Pass(this::fitsReservation, this::usageAfterNextBatch);
+        var shortcuts = new Pass(this::fitsHalfForShortcuts, lane -> lane.weight);
+        shortcuts.hasGivenATurn = true;
         var spare = new Pass(this::fitsSpare, lane -> lane.weight);
         for (int shareBytes = firstShareBytes; shareBytes < 2 * maxBytes; shareBytes *= 2) {
             servePlaces(shareBytes);
+            takeTurns(shortcuts, shareBytes);
             takeTurns(reserved, shareBytes);
             takeTurns(spare, shareBytes);
         }
@@ -171,6 +174,14 @@ final class BatchSelection {
 
     private boolean fitsReservation(BatchHeader batch) {
         return budget.reserves(batch) && queue.admitsFairly(batch);
+    }
+
+    /** If the shared lanes had only what members' own lanes leave, each member that left the shortcut would drive out more. */
+    private boolean fitsHalfForShortcuts(BatchHeader batch) {
+        return 2 * certificate.bytes() < maxBytes
+                && 2 * (budget.spareWeight() + batch.weight()) <= budget.maxWeight()
+                && queue.isShortcutOfReserved(batch)
+                && fitsSpare(batch);
     }
 
     private boolean fitsSpare(BatchHeader batch) {

@@ -1,5 +1,6 @@
 package granary.protocol.dispersal;
 
+import java.util.SequencedMap;
 import granary.protocol.batch.BatchBytes;
 import granary.protocol.batch.BatchCode;
 import granary.protocol.batch.Piece;
@@ -67,6 +68,11 @@ public final class Disperser {
             return 1;
         }
 
+        /** Batches that are not full leave only in every so many periods. Lanes that choose alike cut together, and share signatures. */
+        default int periodsBetweenCuts(long oldestWaitMillis) {
+            return 1;
+        }
+
         /** How many processes use the lane. */
         default int processes() {
             return 1;
@@ -121,7 +127,7 @@ public final class Disperser {
     private final TransactionIntake intake;
     private final ThinBatchPace thinPace;
     private final List<NodeId> holders;
-    private final Map<Hash, Dispersal> dispersals = new LinkedHashMap<>();
+    private final SequencedMap<Hash, Dispersal> dispersals = new LinkedHashMap<>();
     private boolean coding;
     private boolean awaitingRoom;
     private boolean ticking;
@@ -263,9 +269,9 @@ public final class Disperser {
         if (halfPace) {
             host.monitor().count("batches_at_half_pace", 1);
         }
-        long leavesMillis = halfPace ? nextCutMillis : lastCutMillis;
+        long leavesMillis = halfPace ? Math.min(nextCutMillis, TickPhase.CUT.nextAfter(lastCutMillis, 2 * periodMillis, clock)) : lastCutMillis;
         nextCutMillis =
-                TickPhase.CUT.nextAfter(lastCutMillis + skippedMillis, (halfPace ? 2 : 1) * periodMillis, clock);
+                TickPhase.CUT.nextAfter(lastCutMillis + skippedMillis, Math.max(halfPace ? 2 : 1, owner.periodsBetweenCuts(oldestWaitMillis())) * periodMillis, clock);
         thinPace.onCut(intake.nextWeight(), owner.processes(), lastCutMillis);
         List<TransactionIntake.Checked> batch = intake.takeBatch();
         long cutMillis = nextCutTime();
@@ -281,6 +287,11 @@ public final class Disperser {
             cutIfDue();
             keepTicking();
         });
+    }
+
+    /** How long ago the oldest batch that is under way was sent. */
+    public long oldestWaitMillis() {
+        return dispersals.isEmpty() ? 0 : clock.steadyMillis() - dispersals.firstEntry().getValue().sentMillis;
     }
 
     /** No batch overtakes one whose timer is late, since holders take a batch that is not full for its lane's last in the tick. */

@@ -92,6 +92,10 @@ public final class BlockBudget {
         return weight;
     }
 
+    public int maxWeight() {
+        return Block.maxWeight(capacity);
+    }
+
     /** The part of the weight that no reservation covered, rounded up. */
     public int spareWeight() {
         return Math.toIntExact(Math.ceilDiv(drawnFromSpare, 1000));

@@ -12,8 +12,8 @@ import granary.protocol.genesis.NodeId;
  */
 final class LaneStarvation {
     /**
-     * A shared lane is starved once members' own lanes have had this much ordered while it waited. One member cannot order as much
-     * while execution stands still.
+     * A shared lane that waits is starved once members' own lanes have had this much ordered, beyond as much again in each second. A few
+     * members that use their own lanes while execution stands still do not reach that.
      */
     private static final int PASSING_WEIGHT = 4 * BatchHeader.MAX_WEIGHT;
 
@@ -27,6 +27,7 @@ final class LaneStarvation {
     private long waitingSinceMillis = Long.MAX_VALUE;
 
     private long passedWeight;
+    private long lastBlockMillis;
 
     LaneStarvation(Epoch epoch, NodeId self) {
         this.self = self;
@@ -44,12 +45,14 @@ final class LaneStarvation {
                 || block.batches().stream().anyMatch(batch -> batch.disperser().equals(self))) {
             waitingSinceMillis = hasUnordered ? timeMillis : Long.MAX_VALUE;
             passedWeight = 0;
-        } else if (timeMillis - dueMillis > waitingSinceMillis) {
+        } else if (timeMillis - dueMillis > waitingSinceMillis && !isStarved()) {
+            passedWeight = Math.max(0, passedWeight - Math.min(1000, timeMillis - lastBlockMillis) * passingWeight / 1000);
             passedWeight += block.batches().stream()
                     .filter(batch -> batch.disperser() instanceof MemberId)
                     .mapToInt(BatchHeader::weight)
                     .sum();
         }
+        lastBlockMillis = timeMillis;
     }
 
     boolean isStarved() {

@@ -68,6 +68,11 @@ final class LanesNeeded {
         }
     }
 
+    /** A late ledger orders less than is offered, and lets each lane have only so much waiting. */
+    void onBacklog(long nowMillis) {
+        need(all, nowMillis);
+    }
+
     private void need(int lanes, long nowMillis) {
         if (lanes >= advised || nowMillis - neededMillis >= FALL_MILLIS) {
             advised = lanes;

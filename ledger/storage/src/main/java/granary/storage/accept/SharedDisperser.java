@@ -167,6 +167,9 @@ public final class SharedDisperser implements Disperser.Owner {
         if (!identity.epoch().hasLane(identity.self())) {
             return;
         }
+        if (disperser.oldestWaitMillis() > 2 * identity.epoch().timing().receiptDeadlineMillis()) {
+            lanes.onBacklog(host.clock().steadyMillis());
+        }
         boolean wasStarved = starvation.isStarved();
         for (Block block : segment.blocks()) {
             lanes.onFinal(block, host.clock().steadyMillis());
@@ -207,6 +210,13 @@ public final class SharedDisperser implements Disperser.Owner {
     @Override
     public boolean isAtHalfPace() {
         return host.workers().isCrowded();
+    }
+
+    /** While the lane's batches wait for the ledger, a transfer waits in any case, and costs less in a larger batch. */
+    @Override
+    public int periodsBetweenCuts(long oldestWaitMillis) {
+        long deadlines = oldestWaitMillis / identity.epoch().timing().receiptDeadlineMillis();
+        return deadlines >= 3 ? 4 : deadlines == 2 ? 2 : 1;
     }
 
     /** This node hears of blocks only twice a second, so its batches seem overdue even when all is well. */
