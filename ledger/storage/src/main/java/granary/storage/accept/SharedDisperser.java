@@ -113,7 +113,7 @@ public final class SharedDisperser implements Disperser.Owner {
         lanes = new LanesNeeded(identity.epoch(), host.clock().steadyMillis());
         replies = new SubmitReplies(host, identity.epoch(), lanes::advice);
         starvation = new LaneStarvation(identity.epoch(), identity.self());
-        rates = new SubmitRates(identity.epoch().capacity());
+        rates = new SubmitRates(identity.epoch());
         int members = Collections.frequency(
                 identity.epoch().capacity().dispersers(), identity.self().index());
         maxWaitingBytesEach = identity.epoch()

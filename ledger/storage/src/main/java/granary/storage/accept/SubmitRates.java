@@ -1,5 +1,6 @@
 package granary.storage.accept;
 
+import granary.protocol.genesis.Epoch;
 import granary.protocol.certificate.BatchHeader;
 import granary.protocol.chain.BlockBudget;
 import granary.protocol.genesis.Capacity;
@@ -9,8 +10,8 @@ import java.util.TreeMap;
 
 /** Compares what each member hands to one disperser with that member's reservation. */
 final class SubmitRates {
-    /** Members' rates are compared with their reservations over about this long, to see whether a lane is oversubscribed. */
-    private static final long RECENT_MILLIS = 200;
+    /** A member oversubscribes once it has exceeded its reservation in this many ticks in a row. One burst after a stall does not count. */
+    private static final int TICKS_OVER = 3;
 
     /** A member that has sent nothing for this long no longer counts among a lane's users. */
     private static final long ACTIVE_MILLIS = 1000;
@@ -19,21 +20,24 @@ final class SubmitRates {
         final TokenBucket lasting;
         final int perSecond;
 
-        /** When the reservation will have paid for what the member has lately sent. */
-        long paidMillis;
+        long tick = Long.MIN_VALUE;
+        long weightInTick;
+        long lastTickOver = Long.MIN_VALUE;
+        int ticksOver;
 
         Rate(int perSecond, long nowMillis) {
             this.perSecond = perSecond;
             lasting = new TokenBucket(perSecond, BlockBudget.depthOf(perSecond), nowMillis);
-            paidMillis = nowMillis;
         }
     }
 
+    private final long tickMillis;
     private final Capacity capacity;
     private final Map<Integer, Rate> byMember = new TreeMap<>();
 
-    SubmitRates(Capacity capacity) {
-        this.capacity = capacity;
+    SubmitRates(Epoch epoch) {
+        capacity = epoch.capacity();
+        tickMillis = epoch.timing().tickMillis();
     }
 
     /** The disperser has not parsed the transactions yet, so their number stands for their work. */
@@ -41,8 +45,13 @@ final class SubmitRates {
         Rate rate = of(member, nowMillis);
         long weight = Math.max(transactions, bytes / BatchHeader.BYTES_PER_UNIT);
         rate.lasting.spend(weight, nowMillis);
-        rate.paidMillis = Math.min(
-                Math.max(rate.paidMillis, nowMillis) + 1000 * weight / rate.perSecond, nowMillis + 2 * RECENT_MILLIS);
+        long tick = Math.floorDiv(nowMillis, tickMillis);
+        rate.weightInTick = weight + (tick == rate.tick ? rate.weightInTick : 0);
+        rate.tick = tick;
+        if (rate.lastTickOver != tick && 1000 * rate.weightInTick > rate.perSecond * tickMillis) {
+            rate.ticksOver = rate.lastTickOver == tick - 1 ? rate.ticksOver + 1 : 1;
+            rate.lastTickOver = tick;
+        }
     }
 
     boolean isWithinReservation(int member, long nowMillis) {
@@ -52,9 +61,10 @@ final class SubmitRates {
     /** Whether most of the lane's users send more than they have reserved, which a few flooders cannot bring about. */
     boolean isOversubscribed(long nowMillis) {
         int balance = 0;
+        long tick = Math.floorDiv(nowMillis, tickMillis);
         for (Rate rate : byMember.values()) {
-            if (rate.paidMillis > nowMillis - ACTIVE_MILLIS) {
-                balance += rate.paidMillis > nowMillis + RECENT_MILLIS ? 1 : -1;
+            if (rate.tick >= tick - ACTIVE_MILLIS / tickMillis) {
+                balance += rate.ticksOver >= TICKS_OVER && rate.lastTickOver >= tick - 1 ? 1 : -1;
             }
         }
         return balance > 0;
