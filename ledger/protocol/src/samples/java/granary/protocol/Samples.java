@@ -205,6 +205,8 @@ public final class Samples {
                 new OrderingMessage.BlockBody(BLOCK_1),
                 new OrderingMessage.HistoryRequest(1, 2),
                 new OrderingMessage.History(SEGMENT),
+                new OrderingMessage.ProposalPiece(
+                        7, Hash.ZERO, 100, BATCH.pieces().get(3)),
                 new OrderingMessage.EchoRequest(7),
                 new OrderingMessage.Echo(7, 3, 12, true),
                 new OrderingMessage.StartRequest(0),

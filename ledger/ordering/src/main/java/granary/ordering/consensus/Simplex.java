@@ -20,6 +20,7 @@ import granary.ordering.view.DeadlineTimer;
 import granary.ordering.view.DelayProbe;
 import granary.ordering.view.ViewDeadline;
 import granary.ordering.view.ViewState;
+import granary.ordering.vote.CodedProposals;
 import granary.ordering.vote.CollectedVotes;
 import granary.ordering.vote.LatestVotes;
 import granary.ordering.vote.RollbackCheck;
@@ -50,6 +51,7 @@ import granary.protocol.message.OrderingMessage.Echo;
 import granary.protocol.message.OrderingMessage.EchoRequest;
 import granary.protocol.message.OrderingMessage.History;
 import granary.protocol.message.OrderingMessage.HistoryRequest;
+import granary.protocol.message.OrderingMessage.ProposalPiece;
 import granary.protocol.message.OrderingMessage.Proposed;
 import granary.protocol.message.OrderingMessage.StartAnswer;
 import granary.protocol.message.OrderingMessage.StartRequest;
@@ -95,6 +97,7 @@ public final class Simplex {
     private final ParentRelay relay;
     private final NotarizationAnnouncer announcer;
     private final CollectedVotes collected;
+    private final CodedProposals coded;
     private final VoteBroadcaster broadcaster;
     private final Voter voter;
     private final RollbackCheck rollbackCheck;
@@ -146,8 +149,9 @@ public final class Simplex {
         relay = new ParentRelay(identity, host, timer, deadline, activeViews, tree, voteCollector);
         announcer = new NotarizationAnnouncer(identity, host, timer, deadline, tree);
         collected = new CollectedVotes(identity, host, timer, deadline, tree, activeViews, server);
+        coded = new CodedProposals(identity, host, activeViews, collected, this::onProposal);
         broadcaster = new VoteBroadcaster(
-                identity, host.network(), voteSigner, tree, activeViews, collected, this::onOwnVote);
+                identity, host.network(), voteSigner, tree, activeViews, collected, coded, this::onOwnVote);
         voter = new Voter(
                 identity.self(),
                 timer,
@@ -225,6 +229,7 @@ public final class Simplex {
     public void receive(NodeId sender, OrderingMessage message) {
         switch (message) {
             case Proposed proposal -> onProposal(sender, proposal);
+            case ProposalPiece piece -> coded.onPiece(sender, piece);
             case Cast(var vote) -> onCast(sender, vote);
             case Certified(var certificate) -> onCertified(sender, certificate);
             case BlockBody(var block) -> onBlockBody(sender, block);

@@ -130,7 +130,7 @@ public final class ParentRelay {
     }
 
     private boolean mayLack(NodeId peer, long view, Hash digest) {
-        return view > 0 && votes.hasMissed(peer, Vote.toNotarize(view, digest));
+        return view > 0 && !activeViews.isCoded(view, digest) && votes.hasMissed(peer, Vote.toNotarize(view, digest));
     }
 
     private void sendBlock(NodeId peer, long view, Hash digest) {

@@ -4,6 +4,7 @@ import granary.ordering.chain.CertificateStore;
 import granary.ordering.chain.FinalizedChain;
 import granary.protocol.chain.Block;
 import granary.protocol.chain.LeaderOrder;
+import granary.protocol.crypto.Hash;
 import granary.protocol.genesis.Epoch;
 import java.util.List;
 import java.util.NavigableMap;
@@ -36,6 +37,13 @@ public final class ActiveViews {
 
     public Optional<ViewState> near(long view) {
         return isNear(view, certificates.currentView()) ? Optional.of(of(view)) : Optional.empty();
+    }
+
+    /** Whether this node has helped to send that block in pieces. */
+    public boolean isCoded(long view, Hash block) {
+        return near(view)
+                .filter(viewState -> block.equals(viewState.codedBlock))
+                .isPresent();
     }
 
     /** Returns the nearby views that have ended since the last one with a notarized block, latest first. */

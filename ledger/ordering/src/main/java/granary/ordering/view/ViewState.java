@@ -1,8 +1,10 @@
 package granary.ordering.view;
 
 import granary.protocol.chain.Vote;
+import granary.protocol.crypto.Hash;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Signed;
+import granary.protocol.message.OrderingMessage.ProposalPiece;
 import granary.protocol.message.OrderingMessage.Proposed;
 import java.util.LinkedHashSet;
 import java.util.Set;
@@ -21,6 +23,12 @@ public final class ViewState {
 
     /** Makes the proposal from this node's vote, if it leads the view and has chosen an opening block. */
     public @Nullable Function<Signed<Vote>, Proposed> ownOpening;
+
+    /** This node's piece of a large proposal, once it has passed that on. */
+    public @Nullable ProposalPiece relayedPiece;
+
+    /** The block that this node has helped to send in pieces. Every peer gets it if it is notarized. */
+    public @Nullable Hash codedBlock;
 
     public long proposedMillis = NEVER;
 

@@ -95,16 +95,18 @@ public final class CollectedVotes {
                 && isCollectable(viewState);
     }
 
-    /**
-     * Collecting adds a message delay, which pays only if links are short or processors scarce. An idle leader must know
-     * whether all have the last finalization, so the votes for an empty block go to all.
-     */
+    /** An idle leader must know whether all have the last finalization, so the votes for an empty block go to all. */
     private boolean isCollectable(ViewState viewState) {
         return isActive()
                 && viewState.proposal instanceof Proposal(Block block, var _)
                 && !block.isEmpty()
                 && block.header().parentView() == viewState.view - 1
-                && (viewState.view < shortLinksUntilView || host.workers().isCrowded());
+                && prefersFewMessages(viewState.view);
+    }
+
+    /** Whether the links are short or processors scarce, so that messages cost more than message delays do. */
+    boolean prefersFewMessages(long view) {
+        return view < shortLinksUntilView || host.workers().isCrowded();
     }
 
     /** Returns whether the sender is the view's collector. One that only seems to collect costs no more than one that stops. */

@@ -32,6 +32,7 @@ public final class VoteBroadcaster {
     private final BlockTree tree;
     private final ActiveViews activeViews;
     private final CollectedVotes collected;
+    private final CodedProposals coded;
     private final NodeId self;
     private final List<NodeId> peers;
     private final Consumer<OrderingMessage> toSelf;
@@ -43,12 +44,14 @@ public final class VoteBroadcaster {
             BlockTree tree,
             ActiveViews activeViews,
             CollectedVotes collected,
+            CodedProposals coded,
             Consumer<OrderingMessage> toSelf) {
         this.network = network;
         this.voteSigner = voteSigner;
         this.tree = tree;
         this.activeViews = activeViews;
         this.collected = collected;
+        this.coded = coded;
         this.toSelf = toSelf;
         self = identity.self();
         peers = identity.epoch().ordering().nodesExcept(self);
@@ -56,11 +59,16 @@ public final class VoteBroadcaster {
 
     public void release(Signed<Vote> vote) {
         OrderingMessage message = messageFor(vote);
-        activeViews
-                .near(vote.statement().view())
-                .filter(viewState -> message instanceof Cast
-                        && collected.mayCollect(viewState, vote.statement().choice()))
-                .ifPresentOrElse(viewState -> collected.send(viewState, vote), () -> network.sendToAll(peers, message));
+        ViewState viewState = activeViews.near(vote.statement().view()).orElse(null);
+        Choice choice = vote.statement().choice();
+        if (viewState != null && message instanceof Cast && collected.mayCollect(viewState, choice)) {
+            collected.send(viewState, vote);
+        } else if (viewState == null || !coded.propose(viewState, message)) {
+            network.sendToAll(peers, message);
+        }
+        if (viewState != null && message instanceof Cast && choice == Choice.NOTARIZE) {
+            coded.onVoted(viewState, vote.statement().block());
+        }
         toSelf.accept(message);
     }
 
@@ -102,18 +110,15 @@ public final class VoteBroadcaster {
         }
     }
 
-    /** A block is large, so it goes again only to the peers that have not voted in its view. */
-    public void repeatVotesFrom(long view, BiPredicate<NodeId, Long> hasVotedIn) {
-        for (Signed<Vote> vote : voteSigner.storedFrom(view)) {
+    /** A block is large, so it goes again only if it went whole, and only to the peers that have not voted in its view. */
+    public void repeatVotesFrom(long fromView, BiPredicate<NodeId, Long> hasVotedIn) {
+        for (Signed<Vote> vote : voteSigner.storedFrom(fromView)) {
             OrderingMessage message = messageFor(vote);
+            long view = vote.statement().view();
+            boolean isCoded = activeViews.isCoded(view, vote.statement().block());
             for (NodeId peer : peers) {
-                network.send(
-                        peer,
-                        message instanceof Proposed
-                                        && hasVotedIn.test(
-                                                peer, vote.statement().view())
-                                ? new Cast(vote)
-                                : message);
+                boolean isNeeded = message instanceof Proposed && !isCoded && !hasVotedIn.test(peer, view);
+                network.send(peer, isNeeded ? message : new Cast(vote));
             }
         }
     }

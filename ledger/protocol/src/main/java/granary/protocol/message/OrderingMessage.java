@@ -1,5 +1,6 @@
 package granary.protocol.message;
 
+import granary.protocol.batch.Piece;
 import granary.protocol.chain.Block;
 import granary.protocol.chain.ChainSegment;
 import granary.protocol.chain.Vote;
@@ -44,6 +45,18 @@ public sealed interface OrderingMessage extends Message {
         @Override
         public Hash base() {
             return block.digest();
+        }
+    }
+
+    /**
+     * One orderer's erasure-coded piece of a large {@link Proposal}, from the leader or passed on by that orderer.
+     *
+     * @param root the root of the Merkle tree over all the pieces
+     * @param length the bytes of the block and the leader's vote
+     */
+    record ProposalPiece(long view, Hash root, int length, Piece piece) implements OrderingMessage {
+        public ProposalPiece {
+            MalformedException.require(view > 0 && length > 0, "a piece is of no proposal");
         }
     }
 

@@ -20,7 +20,7 @@ public enum Fault {
     TOO_LATE("the id's window has closed"),
 
     BAD_LIFETIME("the batch lives longer than genesis allows"),
-    BAD_PIECE("the piece does not belong at that index of that batch"),
+    BAD_PIECE("the piece does not belong at that index of that batch or proposal"),
     BAD_CODING("the batch is wrongly coded"),
 
     FALSE_WORK("the batch's header misstates its work"),

@@ -5,6 +5,7 @@ import static granary.protocol.wire.ProtobufFields.packAll;
 import static granary.protocol.wire.ProtobufFields.unpack;
 import static granary.protocol.wire.ProtobufFields.unpackAll;
 
+import granary.protocol.batch.Piece;
 import granary.protocol.chain.Block;
 import granary.protocol.chain.ChainSegment;
 import granary.protocol.chain.Vote;
@@ -23,6 +24,7 @@ import granary.protocol.message.OrderingMessage.History;
 import granary.protocol.message.OrderingMessage.HistoryRequest;
 import granary.protocol.message.OrderingMessage.OpeningProposal;
 import granary.protocol.message.OrderingMessage.Proposal;
+import granary.protocol.message.OrderingMessage.ProposalPiece;
 import granary.protocol.message.OrderingMessage.RepeatedProposal;
 import granary.protocol.message.OrderingMessage.StartAnswer;
 import granary.protocol.message.OrderingMessage.StartRequest;
@@ -48,6 +50,12 @@ final class OrderingWire {
                         .setBlock(pack(block))
                         .setVote(pack(vote))
                         .setBaseView(baseView));
+            case ProposalPiece(long view, var root, int length, var piece) ->
+                out.setProposalPiece(Ordering.ProposalPiece.newBuilder()
+                        .setView(view)
+                        .setRoot(pack(root))
+                        .setLength(length)
+                        .setPiece(pack(piece)));
             case Cast(var vote) -> out.setCast(pack(vote));
             case Certified(var certificate) -> out.setCertified(pack(certificate));
             case CertificatesRequest(long afterView, long throughView) ->
@@ -86,6 +94,7 @@ final class OrderingWire {
                         unpack(in.getProposal().getVote(), Vote::readSigned));
             case OPENING_PROPOSAL -> decode(in.getOpeningProposal());
             case REPEATED_PROPOSAL -> decode(in.getRepeatedProposal());
+            case PROPOSAL_PIECE -> decode(in.getProposalPiece());
             case CAST -> new Cast(unpack(in.getCast(), Vote::readSigned));
             case CERTIFIED -> new Certified(unpack(in.getCertified(), VoteCertificate::read));
             case CERTIFICATES_REQUEST ->
@@ -117,6 +126,11 @@ final class OrderingWire {
     private static RepeatedProposal decode(Ordering.RepeatedProposal in) {
         return new RepeatedProposal(
                 unpack(in.getBlock(), Block::read), unpack(in.getVote(), Vote::readSigned), in.getBaseView());
+    }
+
+    private static ProposalPiece decode(Ordering.ProposalPiece in) {
+        return new ProposalPiece(
+                in.getView(), unpack(in.getRoot(), Hash::read), in.getLength(), unpack(in.getPiece(), Piece::read));
     }
 
     private static Echo decode(Ordering.Echo in) {

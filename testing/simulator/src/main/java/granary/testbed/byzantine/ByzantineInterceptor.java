@@ -4,6 +4,8 @@ import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
 import granary.protocol.message.Message;
+import granary.protocol.message.OrderingMessage.Proposal;
+import granary.protocol.message.OrderingMessage.ProposalPiece;
 import granary.protocol.port.Host;
 import granary.protocol.port.Machine;
 import granary.protocol.port.Network;
@@ -34,6 +36,7 @@ import granary.testbed.byzantine.support.AdversaryContext;
 import granary.testbed.byzantine.support.ByzantineBehaviour;
 import granary.testbed.byzantine.support.InterceptorChain;
 import granary.testbed.byzantine.support.SeenLeaders;
+import granary.testbed.byzantine.support.SeenProposals;
 import java.util.Collection;
 import java.util.EnumSet;
 import java.util.List;
@@ -63,6 +66,7 @@ public final class ByzantineInterceptor<M extends Machine> implements Machine, I
 
     private final Set<Lie> on = EnumSet.noneOf(Lie.class);
     private final SeenLeaders leaders = new SeenLeaders();
+    private final SeenProposals proposals = new SeenProposals();
     private AdversaryPlan adversaryPlan = AdversaryPlan.NONE;
     private AdversaryIdentity adversary;
     private boolean isolated;
@@ -97,6 +101,9 @@ public final class ByzantineInterceptor<M extends Machine> implements Machine, I
         followAdversaryPlan();
         if (reaches(sender)) {
             leaders.note(message);
+            if (message instanceof ProposalPiece piece) {
+                onPiece(piece);
+            }
             deliverPast(START, sender, message);
         }
     }
@@ -183,6 +190,30 @@ public final class ByzantineInterceptor<M extends Machine> implements Machine, I
         }
     }
 
+    /** Behaviours deal in whole proposals. */
+    private void onPiece(ProposalPiece piece) {
+        proposals.add(adversary.verifier().epoch(), piece).ifPresent(proposal -> {
+            leaders.note(proposal);
+            if (!on.isEmpty()) {
+                deliverPast(START, NodeId.ordering(proposal.vote().signer()), proposal);
+            }
+        });
+    }
+
+    /** A liar's own proposal leaves whole, so that it can choose who gets it. It drops or spoils the pieces of other leaders. */
+    private void sendPiece(Collection<? extends Peer> to, ProposalPiece piece) {
+        Epoch epoch = adversary.verifier().epoch();
+        Optional<Proposal> own = to.size() == 1 ? proposals.add(epoch, piece) : Optional.empty();
+        own.ifPresent(leaders::note);
+        if (on.isEmpty()) {
+            sendPast(START, to, piece);
+        } else if (own.isPresent()) {
+            sendPast(START, epoch.ordering().nodesExcept((NodeId) adversary.self()), own.get());
+        } else if (to.size() > 1 && piece.view() % 2 == 0) {
+            sendPast(START, to, new ProposalPiece(piece.view(), piece.root(), piece.length() - 1, piece.piece()));
+        }
+    }
+
     private boolean isOn(ByzantineBehaviour liar) {
         return on.contains(liar.context.lie());
     }
@@ -260,7 +291,11 @@ public final class ByzantineInterceptor<M extends Machine> implements Machine, I
         @Override
         public void sendToAll(Collection<? extends Peer> peers, Message message) {
             followAdversaryPlan();
-            sendPast(START, peers, message);
+            if (message instanceof ProposalPiece piece) {
+                sendPiece(peers, piece);
+            } else {
+                sendPast(START, peers, message);
+            }
         }
 
         @Override

@@ -3,11 +3,13 @@ package granary.testbed.sim;
 import granary.protocol.genesis.Peer;
 import granary.protocol.membership.Roster;
 import granary.protocol.message.Message;
+import granary.protocol.message.OrderingMessage.ProposalPiece;
 import granary.protocol.port.Network;
 import granary.protocol.verify.Fault;
 import granary.protocol.wire.Direction;
 import granary.protocol.wire.LinkRule;
 import granary.protocol.wire.Wire;
+import granary.testbed.byzantine.support.SeenProposals;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -28,6 +30,7 @@ public final class SimNetwork {
     private static final int WIRE_SAMPLE = 61;
 
     private final SimWorld world;
+    private final SeenProposals proposals = new SeenProposals();
     private final List<Function<SimMessage, @Nullable Message>> filters = new ArrayList<>();
     private final Map<Route, Boolean> travels = new HashMap<>();
     private long connections;
@@ -145,6 +148,12 @@ public final class SimNetwork {
     void send(SimProcess from, Collection<? extends Peer> peers, Message message) {
         for (Observer observer : world.observers()) {
             observer.sent(from, peers, message);
+        }
+        if (message instanceof ProposalPiece piece && peers.size() == 1) {
+            // Observers learn of a leader's proposal however it travels.
+            proposals
+                    .add(from.epoch(), piece)
+                    .ifPresent(proposal -> world.observers().forEach(each -> each.sent(from, List.of(), proposal)));
         }
         if (from.isHonest() && ++messages % WIRE_SAMPLE == 0) {
             passThroughWire(from, message);

@@ -1,0 +1,126 @@
+package granary.ordering.vote;
+
+import granary.ordering.view.ActiveViews;
+import granary.ordering.view.ViewState;
+import granary.protocol.crypto.Hash;
+import granary.protocol.dispersal.ProposalCode;
+import granary.protocol.genesis.Epoch;
+import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.ProtocolVersions;
+import granary.protocol.message.OrderingMessage;
+import granary.protocol.message.OrderingMessage.Proposal;
+import granary.protocol.message.OrderingMessage.ProposalPiece;
+import granary.protocol.port.Host;
+import granary.protocol.port.NodeIdentity;
+import granary.protocol.verify.Fault;
+import java.util.List;
+import java.util.function.BiConsumer;
+
+/**
+ * Sends a large block as erasure-coded pieces, one to each orderer, which passes it on to the others. Losses narrow a TCP
+ * window to what the link usually carries, so a whole block would take many round trips, where pieces take two message
+ * delays. A voter passes on its piece of a block that came whole too, so a leader cannot get a large block notarized and
+ * keep it from the others. See journal/coded-proposals.md.
+ */
+public final class CodedProposals {
+    /** A larger block is sent in pieces. This is about twice a calm ledger's block. */
+    private static final int MAX_WHOLE_BYTES = 8 << 10;
+
+    /** With fewer faults to tolerate, a piece would be over a quarter of the block. */
+    private static final int LEAST_FAULTS = 3;
+
+    private final NodeIdentity identity;
+    private final NodeId self;
+    private final Host host;
+    private final ActiveViews views;
+    private final CollectedVotes collected;
+    private final BiConsumer<NodeId, Proposal> rebuilt;
+    private final ProposalCode code;
+    private final boolean isActive;
+
+    public CodedProposals(
+            NodeIdentity identity,
+            Host host,
+            ActiveViews views,
+            CollectedVotes collected,
+            BiConsumer<NodeId, Proposal> rebuilt) {
+        this.identity = identity;
+        self = identity.self();
+        this.host = host;
+        this.views = views;
+        this.collected = collected;
+        this.rebuilt = rebuilt;
+        Epoch epoch = identity.epoch();
+        code = new ProposalCode(epoch);
+        isActive = epoch.version() >= ProtocolVersions.THIRD && epoch.ordering().faults() >= LEAST_FAULTS;
+    }
+
+    /** Sends this leader's proposal in pieces if that pays, and returns whether it did. */
+    boolean propose(ViewState viewState, OrderingMessage message) {
+        if (!(message instanceof Proposal proposal && isWorthCoding(proposal))) {
+            return false;
+        }
+        List<ProposalPiece> pieces = code.cut(proposal);
+        othersThan(self).forEach(peer -> host.network().send(peer, pieces.get(peer.index())));
+        viewState.codedBlock = proposal.block().digest();
+        host.monitor().count("proposals.coded", 1);
+        return true;
+    }
+
+    /** Passes on this voter's piece of the block for which it has voted, unless the leader sent it that very piece. */
+    void onVoted(ViewState viewState, Hash block) {
+        if (viewState.proposal instanceof Proposal proposal
+                && proposal.block().digest().equals(block)
+                && isWorthCoding(proposal)) {
+            ProposalPiece own = code.cut(proposal).get(self.index());
+            if (!own.equals(viewState.relayedPiece)) {
+                relay(viewState, own);
+            }
+            viewState.codedBlock = block;
+        }
+    }
+
+    /** A piece counts only from the orderer that it belongs to, or from the leader if it is this node's own. */
+    public void onPiece(NodeId sender, ProposalPiece piece) {
+        views.near(piece.view())
+                .filter(viewState -> !viewState.leader.equals(self))
+                .ifPresent(viewState -> {
+                    boolean isOwn = piece.piece().index() == self.index();
+                    if (isOwn
+                            ? viewState.relayedPiece != null || !sender.equals(viewState.leader)
+                            : viewState.proposal != null) {
+                        return;
+                    }
+                    if (!isActive || !(isOwn || piece.piece().index() == sender.index()) || !code.isWellFormed(piece)) {
+                        host.monitor().blame(sender, Fault.BAD_PIECE);
+                        return;
+                    }
+                    if (isOwn) {
+                        relay(viewState, piece);
+                    }
+                    code.forgetBelow(views.current().view - ActiveViews.WINDOW_VIEWS);
+                    code.add(piece)
+                            .filter(proposal -> proposal.vote().signer() == viewState.leader.index()
+                                    && identity.verifier()
+                                            .ordering()
+                                            .vote(proposal.vote())
+                                            .holds())
+                            .ifPresent(proposal -> rebuilt.accept(viewState.leader, proposal));
+                });
+    }
+
+    private void relay(ViewState viewState, ProposalPiece own) {
+        viewState.relayedPiece = own;
+        host.network().sendToAll(othersThan(viewState.leader), own);
+    }
+
+    private boolean isWorthCoding(Proposal proposal) {
+        return isActive && proposal.block().bytes() > MAX_WHOLE_BYTES && !collected.prefersFewMessages(proposal.view());
+    }
+
+    private List<NodeId> othersThan(NodeId leader) {
+        return identity.epoch().ordering().nodesExcept(leader).stream()
+                .filter(peer -> !peer.equals(self))
+                .toList();
+    }
+}
