@@ -1,0 +1,141 @@
+package granary.ordering.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import granary.protocol.batch.Piece;
+import granary.protocol.chain.Block;
+import granary.protocol.chain.Vote;
+import granary.protocol.dispersal.ProposalCode;
+import granary.protocol.genesis.Capacity;
+import granary.protocol.genesis.MemberId;
+import granary.protocol.genesis.Peer;
+import granary.protocol.genesis.Signed;
+import granary.protocol.genesis.Timing;
+import granary.protocol.message.Message;
+import granary.protocol.message.OrderingMessage;
+import granary.protocol.message.OrderingMessage.BlockBody;
+import granary.protocol.message.OrderingMessage.Proposal;
+import granary.protocol.message.OrderingMessage.ProposalPiece;
+import granary.testbed.byzantine.support.Forgery;
+import granary.testbed.sim.NetworkSize;
+import granary.testbed.sim.Observer;
+import granary.testbed.sim.SimMessage;
+import granary.testbed.sim.SimNode;
+import granary.testbed.sim.SimProcess;
+import granary.testbed.sim.SimWorld;
+import granary.testbed.sim.TestGenesis;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Ten orderers on long links, of which three may lie. Each batch has a quorum of signatures of its own, so eight make a large block. */
+class CodedProposalsTest {
+    private final Cluster cluster = new Cluster(
+            new SimWorld(1, new TestGenesis(new NetworkSize(10, 60, 4), Timing.STANDARD, Capacity.standard(45, 60))));
+    private final List<Proposal> proposals = new ArrayList<>();
+    private final long view;
+    private final SimNode leader;
+
+    /** A whole block takes longer than the deadline. */
+    CodedProposalsTest() {
+        cluster.world.links().delay(envelope -> {
+            boolean isLarge = (envelope.message() instanceof Proposal proposal
+                            && !proposal.block().isEmpty()
+                            && envelope.from().isHonest())
+                    || envelope.carries(BlockBody.class);
+            return envelope.from() == envelope.to() || !envelope.carries(OrderingMessage.class)
+                    ? 0
+                    : isLarge ? 400 : 20;
+        });
+        cluster.world.runUntil(() -> cluster.chain().size() == 1, 5000);
+        cluster.world.runFor(200);
+        view = cluster.view();
+        leader = cluster.leaderOf(view);
+    }
+
+    @Test
+    void largeBlockMeetsItsDeadlineWhileLiarsSpoilTheirPieces() {
+        List<SimNode> liars = cluster.nextLeaders(4).subList(1, 4);
+        liars.forEach(SimNode::markFaulty);
+        cluster.world
+                .links()
+                .rewrite(envelope -> liars.contains(envelope.from()) && envelope.message() instanceof ProposalPiece sent
+                        ? new ProposalPiece(sent.view(), sent.root(), sent.length(), withOtherData(sent))
+                        : envelope.message());
+
+        assertLargeBlockIsOrderedInItsView();
+    }
+
+    /** The leader's accomplices and four honest voters notarize the block. The next view needs the other three. */
+    @Test
+    void leaderCannotKeepALargeNotarizedBlockFromTheOthers() {
+        List<SimNode> leaders = cluster.nextLeaders(10);
+        List<SimNode> untold = leaders.subList(1, 4);
+        List<SimNode> liars = List.of(leader, leaders.get(8), leaders.get(9));
+        liars.forEach(SimNode::markFaulty);
+        cluster.world.links().drop(envelope -> {
+            if (envelope.from() == leader && envelope.carries(ProposalPiece.class) && !untold.contains(envelope.to())) {
+                cluster.world.after(1, () -> send(leader, (SimNode) envelope.to(), proposals.getFirst()));
+            }
+            return liars.contains(envelope.from()) && envelope.carries(ProposalPiece.class);
+        });
+
+        assertLargeBlockIsOrderedInItsView();
+        cluster.world.runFor(50);
+
+        assertThat(untold)
+                .allMatch(node -> node.status().height() >= cluster.chain().size());
+    }
+
+    /** Three liars and one honest orderer that mistakes the leader can pass on enough pieces. */
+    @Test
+    void piecesOfAForgedProposalDoNotCountAgainstTheLeader() {
+        List<SimNode> others = cluster.nextLeaders(10).subList(1, 10);
+        Block parent = cluster.chain().getLast();
+        Block block = Block.after(
+                parent.header(), view, cluster.world.wallMillis(), parent.certificate(), parent.reservations());
+        Signed<Vote> vote = others.getFirst().identity().signed(Vote.toNotarize(view, block.digest()));
+        others.subList(0, 4).forEach(SimNode::markFaulty);
+        List<ProposalPiece> pieces = new ProposalCode(cluster.world.genesis())
+                .cut(new Proposal(
+                        block, new Signed<>(vote.statement(), leader.id().index(), vote.signature())));
+        for (SimNode from : others.subList(0, 4)) {
+            others.subList(4, 9)
+                    .forEach(to -> send(from, to, pieces.get(from.id().index())));
+        }
+        cluster.world.runFor(30);
+
+        assertLargeBlockIsOrderedInItsView();
+    }
+
+    private void assertLargeBlockIsOrderedInItsView() {
+        cluster.world.observe(new Observer() {
+            @Override
+            public void sent(SimProcess from, Collection<? extends Peer> to, Message message) {
+                if (from == leader && message instanceof Proposal proposal) {
+                    proposals.add(proposal);
+                }
+            }
+        });
+        var batches = IntStream.range(0, 8)
+                .mapToObj(member -> cluster.offer(cluster.batches.next(new MemberId(member), 16)))
+                .toList();
+
+        cluster.awaitOrdered(batches.getLast());
+
+        assertThat(cluster.chain().getLast().header().view()).isEqualTo(view);
+        assertThat(cluster.chain().getLast().bytes()).isGreaterThan(20_000);
+        assertThat(cluster.honest()).allMatch(node -> node.monitor().metric("views.timed_out") == 0);
+    }
+
+    private Piece withOtherData(ProposalPiece sent) {
+        Piece piece = sent.piece();
+        return new Piece(piece.index(), Forgery.altered(piece.data(), cluster.world.random()), piece.path());
+    }
+
+    private void send(SimNode from, SimNode to, OrderingMessage message) {
+        cluster.world.links().inject(new SimMessage(from, to, message));
+    }
+}
