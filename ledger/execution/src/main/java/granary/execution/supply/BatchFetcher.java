@@ -89,7 +89,7 @@ final class BatchFetcher implements EarlyFetcher.Owner {
         forwarders = new ForwarderChoice(
                 epoch, host, identity.self().index(), verifier.batches().code().piecesForwarded());
         prefetch = new PrefetchBudget(verifier.epoch(), host.clock());
-        checker = new BatchChecker(verifier, host.workers(), this::onChecked);
+        checker = new BatchChecker(verifier, host.workers(), host.clock(), this::onChecked);
         earlyFetcher = new EarlyFetcher(verifier, host, forwarded, prefetch, this);
     }
 
@@ -233,6 +233,7 @@ final class BatchFetcher implements EarlyFetcher.Owner {
         BatchDelivery delivery = early == null ? new BatchDelivery(batch) : early;
         delivery.certified = certified;
         delivery.blockMillis = blockMillis;
+        checker.onOrdered(delivery);
         if (delivery.transactions == null) {
             delivery.orderedMillis = host.clock().steadyMillis();
             awaited.put(batch, delivery);
