@@ -204,7 +204,8 @@ public final class Simplex {
 
     public void onAcknowledged(Acknowledgement acknowledgement, boolean atHalfPace) {
         pace.report(acknowledgement.holder(), atHalfPace);
-        if (pool.add(acknowledgement)) {
+        ViewState viewState = activeViews.current();
+        if (pool.add(acknowledgement, viewState.leader.equals(identity.self())) && viewState.proposal == null) {
             step();
         }
     }

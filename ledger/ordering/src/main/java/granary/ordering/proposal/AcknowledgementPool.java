@@ -33,6 +33,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The pool of the batches that holders have acknowledged and that are neither ordered nor expired. An acknowledgement
@@ -87,13 +88,17 @@ public final class AcknowledgementPool {
         /** Whether a quorum has signed one and the same list with this batch. Liars cannot have padded or split that list. */
         private boolean agreed;
 
+        /** How many batches of its lane each holder has in the pool, or null if there is no such lane. */
+        private final int @Nullable [] ofLane;
+
         /** When more than f holders had acknowledged the batch. One of them is honest, and has told every leader. */
         long vouchedMillis = ViewState.NEVER;
 
         /** The batch's place in the queue of {@link RoomReservations}. Until it has one, it comes after all that have. */
         long place = Long.MAX_VALUE;
 
-        private Entry(SignedHeader signed, Hash id, long namedMillis, long number) {
+        private Entry(SignedHeader signed, Hash id, long namedMillis, long number, int @Nullable [] ofLane) {
+            this.ofLane = ofLane;
             this.signed = signed;
             this.id = id;
             this.namedMillis = namedMillis;
@@ -116,6 +121,10 @@ public final class AcknowledgementPool {
             }
             agreed = latest.signers().cardinality() >= quorum;
             return agreed;
+        }
+
+        private boolean isVouched() {
+            return vouchedMillis != ViewState.NEVER;
         }
 
         boolean hasPlace() {
@@ -147,6 +156,7 @@ public final class AcknowledgementPool {
 
     private final SequencedMap<List<Hash>, Listing> listings = new LinkedHashMap<>();
     private final long[] ignoredUntilMillis;
+    private final int maxPerHolderAndLane;
     private long nextNumber;
 
     public AcknowledgementPool(Verifier verifier, Host host, FinalizedChain chain) {
@@ -154,14 +164,15 @@ public final class AcknowledgementPool {
         epoch = verifier.epoch();
         this.host = host;
         this.chain = chain;
+        maxPerHolderAndLane = epoch.capacity().scaled(MAX_PER_HOLDER_AND_LANE);
         unvouched = new int[epoch.storage().size()];
         ignoredUntilMillis = new long[epoch.storage().size()];
         Arrays.fill(ignoredUntilMillis, Long.MIN_VALUE);
         epoch.lanes().forEach(lane -> counts.put(lane, new int[epoch.storage().size()]));
     }
 
-    /** Adds an acknowledgement, and returns whether a block may now be due sooner. */
-    public boolean add(Acknowledgement acknowledgement) {
+    /** Adds an acknowledgement, and returns whether a block may now be due sooner, from this node if it leads or else from another. */
+    public boolean add(Acknowledgement acknowledgement, boolean leads) {
         long nowMillis = host.clock().steadyMillis();
         if (nowMillis < ignoredUntilMillis[acknowledgement.holder()]) {
             return false;
@@ -169,21 +180,31 @@ public final class AcknowledgementPool {
         var named = new ArrayList<Entry>();
         for (SignedHeader signed : acknowledgement.batches()) {
             Entry known = entries.get(signed);
-            named.add(known != null ? known : new Entry(signed, signed.header().id(), nowMillis, nextNumber++));
+            named.add(
+                    known != null
+                            ? known
+                            : new Entry(
+                                    signed,
+                                    signed.header().id(),
+                                    nowMillis,
+                                    nextNumber++,
+                                    counts.get(signed.header().disperser())));
         }
         Listing listing = listingOf(named);
         listing.signers().set(acknowledgement.holder());
         var part = new Part(listing.ids(), acknowledgement.holder(), acknowledgement.signature());
+        boolean isLone = isOfOneLane(named);
+        int vouchedBefore = vouched.size();
         boolean news = false;
         var doubtful = new ArrayList<Entry>();
         for (Entry entry : named) {
             if (entry.holders.get(part.holder())) {
-                if (isOfOneLane(named)) {
+                if (isLone) {
                     entry.loneParts.merge(part.holder(), part, (kept, next) -> DearBatches.further(entry, kept, next));
                 }
             } else if (takesPlace(entry, part.holder())) {
                 news |= join(entry, part, listing, nowMillis);
-                if (!vouched.contains(entry)) {
+                if (!entry.isVouched()) {
                     doubtful.add(entry);
                 }
             }
@@ -191,7 +212,7 @@ public final class AcknowledgementPool {
         if (!doubtful.isEmpty() && unvouched[part.holder()] > UNVOUCHED_BEFORE_CHECKS) {
             spotCheck(part.holder(), doubtful.get(host.random().nextInt(doubtful.size())));
         }
-        return news;
+        return leads ? news : vouched.size() > vouchedBefore;
     }
 
     /** Most holders name the same batches in a tick, and then share one list. */
@@ -225,7 +246,7 @@ public final class AcknowledgementPool {
     private boolean join(Entry entry, Part part, Listing listing, long nowMillis) {
         entry.holders.set(part.holder());
         entry.parts.add(part);
-        if (vouched.contains(entry)) {
+        if (entry.isVouched()) {
             return entry.becomesAgreedBy(listing, epoch.storage().quorum()) || entry.parts.size() == 1;
         }
         unvouched[part.holder()]++;
@@ -251,8 +272,8 @@ public final class AcknowledgementPool {
      * quota is full or the batch cannot be ordered.
      */
     private boolean takesPlace(Entry entry, int holder) {
-        int[] ofLane = counts.get(entry.header().disperser());
-        if (ofLane == null || ofLane[holder] >= epoch.capacity().scaled(MAX_PER_HOLDER_AND_LANE)) {
+        int[] ofLane = entry.ofLane;
+        if (ofLane == null || ofLane[holder] >= maxPerHolderAndLane) {
             return false;
         }
         if (entry.parts.isEmpty()) {
@@ -355,7 +376,7 @@ public final class AcknowledgementPool {
             var first = new ExpiryKey(ordered.expiryMillis(), id, 0);
             var end = new ExpiryKey(ordered.expiryMillis(), id, nextNumber);
             for (Entry entry : List.copyOf(byExpiry.subMap(first, end).values())) {
-                if (vouched.contains(entry)) {
+                if (entry.isVouched()) {
                     host.monitor().time("ordering", host.clock().steadyMillis() - entry.vouchedMillis);
                 }
                 remove(entry);
@@ -375,8 +396,8 @@ public final class AcknowledgementPool {
     }
 
     private void givePlaceBack(Entry entry, int holder) {
-        Objects.requireNonNull(counts.get(entry.header().disperser()))[holder]--;
-        if (!vouched.contains(entry)) {
+        Objects.requireNonNull(entry.ofLane)[holder]--;
+        if (!entry.isVouched()) {
             unvouched[holder]--;
         }
     }

@@ -22,6 +22,9 @@ public final class DelayProbe {
      */
     private static final int KEPT_LAPS = 2;
 
+    /** A peer is asked at most about so often in a lap. Asking in every turn took as many messages as the votes. */
+    private static final int MAX_REQUESTS_IN_A_LAP = 4;
+
     /** What is known of one peer. Turns are counted as this node sees them end. */
     private static final class Timings {
         long askedTurn;
@@ -117,7 +120,10 @@ public final class DelayProbe {
             if (timings.askedMillis < nowMillis - roundTripMillis) {
                 judge(timings);
             }
-            if (inDoubt && timings.askedMillis == ViewState.NEVER && timings.lateTurn <= turn - lapTurns) {
+            if (inDoubt
+                    && timings.askedMillis == ViewState.NEVER
+                    && timings.lateTurn <= turn - lapTurns
+                    && timings.askedTurn <= turn - lapTurns / MAX_REQUESTS_IN_A_LAP) {
                 timings.askedTurn = turn;
                 timings.askedMillis = nowMillis;
                 host.network().send(peer, new EchoRequest(turn));

@@ -8,7 +8,7 @@ import java.util.Deque;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides whether so many of the recent turns have missed the deadline in genesis that the network may be slow.
+ * Decides whether so many of the recent turns have missed the unstretched deadline that the network may be slow.
  *
  * <p>A Byzantine leader can spoil its own turn. It can also spoil the turn that builds on its block, by keeping the block
  * or its notarization from some orderers, who must then fetch it. So a failed turn has two suspects. Of more than f
@@ -25,7 +25,6 @@ final class FailedTurns {
     private record Failure(long turn, int leader, int lastProposer) {}
 
     private final Committee orderers;
-    private final long deadlineMillis;
     private final Deque<Failure> failures = new ArrayDeque<>();
     private long turn;
     private long slowThroughTurn = -1;
@@ -33,14 +32,12 @@ final class FailedTurns {
     /** The leader of the last notarized block, until a whole deadline has passed in which to fetch that block. */
     private @Nullable NodeId lastProposer;
 
-    FailedTurns(Committee orderers, long deadlineMillis) {
+    FailedTurns(Committee orderers) {
         this.orderers = orderers;
-        this.deadlineMillis = deadlineMillis;
     }
 
-    void onTurn(NodeId leader, long tookMillis, boolean notarized) {
+    void onTurn(NodeId leader, boolean missed, boolean notarized) {
         turn++;
-        boolean missed = tookMillis >= deadlineMillis;
         if (missed || !notarized) {
             failures.add(new Failure(turn, leader.index(), (lastProposer == null ? leader : lastProposer).index()));
         }

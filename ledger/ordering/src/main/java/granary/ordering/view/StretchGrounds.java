@@ -31,12 +31,12 @@ final class StretchGrounds {
 
     StretchGrounds(Epoch epoch, DelayProbe probe) {
         this.probe = probe;
-        failedTurns = new FailedTurns(epoch.ordering(), epoch.timing().viewDeadlineMillis());
+        failedTurns = new FailedTurns(epoch.ordering());
         lapTurns = epoch.ordering().size();
     }
 
-    void onTurn(ViewState ended, long tookMillis, boolean notarized) {
-        failedTurns.onTurn(ended.leader, tookMillis, notarized);
+    void onTurn(ViewState ended, boolean missed, boolean notarized) {
+        failedTurns.onTurn(ended.leader, missed, notarized);
         probe.onTurn(ended.view, failedTurns.suggestSlowNetwork());
         turnsSinceFinalization++;
         if (!failedTurns.suggestSlowNetwork()) {

@@ -4,12 +4,13 @@ import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.message.OrderingMessage.Echo;
 import granary.protocol.port.Host;
+import granary.protocol.port.Workers;
 import java.util.Arrays;
 import java.util.OptionalLong;
 
 /**
  * The adaptive view timeout: how long a leader has from when its block is due until the block is notarized. It has the
- * value in genesis unless honest nodes have proved too slow for that ({@link StretchGrounds}). It then
+ * value in genesis, or twice that on a crowded machine, unless honest nodes have proved too slow for that ({@link StretchGrounds}). It then
  * follows the time that honest leaders take. While no block is notarized there is no such time, and it doubles.
  *
  * <p>That takes more than f turns, which is long if each takes seconds. Until then it follows {@link EchoRounds}.
@@ -35,6 +36,10 @@ public final class ViewDeadline {
      */
     private static final long LONG_TURN_MILLIS = 1000;
 
+    /** On a crowded machine the deadline is at least this many times the one in genesis, as the tick is at half pace. */
+    private static final int CROWDED_FACTOR = 2;
+
+    private final Workers workers;
     private final long leastMillis;
     private final int faults;
     private final long[] lastTurnMillis;
@@ -53,6 +58,7 @@ public final class ViewDeadline {
 
     public ViewDeadline(Epoch epoch, NodeId self, Host host, DelayProbe probe) {
         leastMillis = epoch.timing().viewDeadlineMillis();
+        workers = host.workers();
         faults = epoch.ordering().faults();
         lastTurnMillis = new long[epoch.ordering().size()];
         grounds = new StretchGrounds(epoch, probe);
@@ -68,10 +74,10 @@ public final class ViewDeadline {
      *     missed
      */
     public void onTurn(ViewState ended, long tookMillis, boolean notarized) {
-        grounds.onTurn(ended, tookMillis, notarized);
+        grounds.onTurn(ended, tookMillis >= floorMillis(), notarized);
         NodeId leader = ended.leader;
         long beforeMillis = lastTurnMillis[leader.index()];
-        boolean recovered = notarized && tookMillis < leastMillis;
+        boolean recovered = notarized && tookMillis < floorMillis();
         lastTurnMillis[leader.index()] = Math.max(
                 notarized ? tookMillis : Math.min(tookMillis, MAX_GUESSED_TURN_MILLIS),
                 recovered || beforeMillis < LONG_TURN_MILLIS ? 0 : beforeMillis - beforeMillis / 16);
@@ -155,7 +161,12 @@ public final class ViewDeadline {
         millis = Math.max(byTurnsMillis, withMargin(3 * slowRoundMillis / 2));
     }
 
+    /** Turns scatter more widely while they wait for processors. */
     private long withMargin(long turnMillis) {
-        return Math.clamp(turnMillis + turnMillis / 4, leastMillis, MAX_MILLIS);
+        return Math.min(Math.max(turnMillis + turnMillis / (workers.isCrowded() ? 2 : 4), floorMillis()), MAX_MILLIS);
+    }
+
+    private long floorMillis() {
+        return workers.isCrowded() ? CROWDED_FACTOR * leastMillis : leastMillis;
     }
 }

@@ -46,6 +46,19 @@ class ViewDeadlineTest {
         assertThat(deadlines()).containsOnly(150L);
     }
 
+    @Test
+    void crowdedMachinesAllowTwiceAsLongFromTheFirstSlowTurn() {
+        cluster.orderers().forEach(node -> node.setCrowded(true));
+        cluster.startLoad();
+        cluster.world.runFor(500);
+
+        cluster.world.links().delay(envelope -> envelope.from() == envelope.to() ? 0 : 80);
+        cluster.world.runFor(5000);
+
+        assertThat(deadlines()).containsOnly(300L);
+        assertThat(cluster.orderers()).allMatch(node -> node.monitor().metric("views.timed_out") == 0);
+    }
+
     /** Following the failed views alone would add only a quarter for every eleven of them. */
     @Test
     void itDoublesWhileEveryViewFails() {
