@@ -5,6 +5,7 @@ import granary.protocol.codec.Bytes;
 import granary.protocol.genesis.MemberId;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Principal;
+import granary.protocol.genesis.ProtocolVersions;
 import granary.protocol.message.ClientMessage.Submit;
 import granary.testbed.byzantine.plan.AttackIntensity;
 import granary.testbed.byzantine.plan.Lie;
@@ -145,16 +146,16 @@ public final class FloodingDisperser extends ByzantineBehaviour {
                         });
     }
 
-    /** The disperser's lane has no reservation, and its honest members wait behind whatever it takes from this one. */
+    /** A disperser's lane has no reservation, and its honest members wait behind whatever it takes from this one, even as a guest. */
     private void submit(Bulk junk) {
         if (context.self() instanceof MemberId(int member)) {
-            context.genesis()
-                    .disperserOf(member)
-                    .filter(context.host().network()::hasRoom)
-                    .ifPresent(disperser -> {
-                        context.told();
-                        context.send(disperser, new Submit(junk.transactions()));
-                    });
+            List<NodeId> dispersers = context.genesis().version() < ProtocolVersions.THIRD
+                    ? context.genesis().disperserOf(member).stream().toList()
+                    : context.genesis().dispersers();
+            dispersers.stream().filter(context.host().network()::hasRoom).forEach(disperser -> {
+                context.told();
+                context.send(disperser, new Submit(junk.transactions()));
+            });
         }
     }
 }

@@ -1,0 +1,80 @@
+package granary.storage.accept;
+
+import granary.protocol.genesis.ClientId;
+import granary.protocol.genesis.Epoch;
+import granary.protocol.genesis.ProtocolVersions;
+import granary.protocol.message.ClientMessage;
+import granary.protocol.message.ClientMessage.Submit;
+import granary.protocol.message.ClientMessage.SubmitReply;
+import granary.protocol.port.Host;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Tells a disperser's clients what it does with their parcels. Refusals leave at once, and the other replies once a tick. */
+final class SubmitReplies {
+    private record Subject(ClientId client, SubmitReply.Intent intent) {}
+
+    private final Host host;
+    private final Epoch epoch;
+    private final Map<Subject, List<Long>> waiting = new LinkedHashMap<>();
+    private final Set<ClientId> promised = new LinkedHashSet<>();
+    private boolean due;
+
+    SubmitReplies(Host host, Epoch epoch) {
+        this.host = host;
+        this.epoch = epoch;
+    }
+
+    /** A client of an earlier release would misread a reply. */
+    boolean areSent() {
+        return epoch.version() >= ProtocolVersions.THIRD;
+    }
+
+    void add(ClientId client, long parcel, SubmitReply.Intent intent) {
+        if (parcel == Submit.UNNUMBERED || !areSent()) {
+            return;
+        }
+        if (!due) {
+            due = true;
+            host.clock().after(epoch.timing().tickMillis(), () -> {
+                due = false;
+                sendWaiting();
+            });
+        }
+        if (intent == SubmitReply.Intent.PROMISED) {
+            promised.add(client);
+        }
+        var subject = new Subject(client, intent);
+        List<Long> parcels = waiting.computeIfAbsent(subject, _ -> new ArrayList<>());
+        parcels.add(parcel);
+        if (intent == SubmitReply.Intent.REFUSED || parcels.size() == ClientMessage.MAX_ITEMS) {
+            send(subject, parcels);
+            waiting.remove(subject);
+        }
+    }
+
+    void withdrawPromises() {
+        sendWaiting();
+        promised.forEach(client -> send(new Subject(client, SubmitReply.Intent.WITHDRAWN), List.of()));
+        promised.clear();
+    }
+
+    void forget(ClientId client) {
+        promised.remove(client);
+    }
+
+    private void sendWaiting() {
+        waiting.forEach(this::send);
+        waiting.clear();
+    }
+
+    private void send(Subject subject, List<Long> parcels) {
+        if (host.network().hasRoom(subject.client())) {
+            host.network().send(subject.client(), new SubmitReply(subject.intent(), parcels));
+        }
+    }
+}
