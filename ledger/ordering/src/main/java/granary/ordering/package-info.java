@@ -11,6 +11,7 @@
  *       it lacks that block, it passes over nullified views to one that it holds. Its
  *       {@code BlockBuilder} certifies batches from the {@code AcknowledgementPool}, within the reservations and the
  *       {@code BackPressure}. {@code DearBatches} asks holders for smaller acknowledgements where junk has swollen them.
+ *       A large block travels in pieces that the orderers pass on ({@code CodedProposals}).
  *       While the ledger is calm, only the next few leaders ask for acknowledgements ({@code AcknowledgementDemand}).
  *   <li>A node votes to <b>notarize</b> the leader's first proposal, if its parent is notarized, every view between is
  *       nullified ({@code BlockTree}), and its contents pass ({@code ProposalValidator}).

@@ -13,6 +13,7 @@ import granary.ordering.proposal.ProposalValidator;
 import granary.ordering.sync.BackfillClient;
 import granary.ordering.sync.BackfillServer;
 import granary.ordering.sync.BlockSync;
+import granary.ordering.sync.MissingAncestry;
 import granary.ordering.sync.NotarizationAnnouncer;
 import granary.ordering.sync.ParentRelay;
 import granary.ordering.view.ActiveViews;
@@ -61,7 +62,6 @@ import granary.protocol.port.NodeIdentity;
 import granary.protocol.verify.Fault;
 import granary.protocol.verify.Verified;
 import granary.protocol.verify.Verifier;
-import java.util.LinkedHashSet;
 import java.util.List;
 
 /**
@@ -94,6 +94,7 @@ public final class Simplex {
     private final LeaderFailureDetector failureDetector;
     private final BackfillClient backfill;
     private final BlockSync blockSync;
+    private final MissingAncestry missing;
     private final ParentRelay relay;
     private final NotarizationAnnouncer announcer;
     private final CollectedVotes collected;
@@ -146,10 +147,11 @@ public final class Simplex {
                 new LeaderFailureDetector(identity, host, timer, schedule, deadline, voterActivity, voteCollector);
         backfill = new BackfillClient(identity, host, timer, deadline);
         blockSync = new BlockSync(identity, host, timer, tree, backfill, this::adopt, this::step);
+        missing = new MissingAncestry(identity, certificates, backfill, blockSync);
         relay = new ParentRelay(identity, host, timer, deadline, activeViews, tree, voteCollector);
         announcer = new NotarizationAnnouncer(identity, host, timer, deadline, tree);
         collected = new CollectedVotes(identity, host, timer, deadline, tree, activeViews, server);
-        coded = new CodedProposals(identity, host, activeViews, collected, this::onProposal);
+        coded = new CodedProposals(identity, host, activeViews, deadline, collected, this::onProposal);
         broadcaster = new VoteBroadcaster(
                 identity, host.network(), voteSigner, tree, activeViews, collected, coded, this::onOwnVote);
         voter = new Voter(
@@ -282,7 +284,7 @@ public final class Simplex {
         demand.watch(viewState, timer);
         relay.sendToLeaders(viewState, tip);
         announcer.step();
-        askForWhatIsMissing(viewState, tip);
+        missing.askFor(viewState, tip);
     }
 
     private void onOwnVote(OrderingMessage vote) {
@@ -435,40 +437,5 @@ public final class Simplex {
             settledHeight = tree.chain().head().height();
             host.monitor().gauge("pool", pool.size());
         }
-    }
-
-    private void askForWhatIsMissing(ViewState viewState, Ancestry tip) {
-        if (!viewState.peersAhead.isEmpty()) {
-            backfill.wantFromAll(new CertificatesRequest(viewState.view - 1, Long.MAX_VALUE), viewState.peersAhead);
-        }
-        if (!viewState.rivalProposers.isEmpty()) {
-            long finalView = certificates.finalizedView();
-            backfill.want(new CertificatesRequest(finalView, finalView), viewState.rivalProposers);
-        }
-        if (tip instanceof Ancestry.Missing(var request)) {
-            var holders = new LinkedHashSet<>(likelyHoldersOfTheTip());
-            if (viewState.proposal != null
-                    && holders.size() > identity.epoch().ordering().faults()
-                    && !viewState.leader.equals(identity.self())) {
-                // Asking the voters puts off this node's request to the leader, which must hold what it built on.
-                holders.add(viewState.leader);
-            }
-            backfill.wantFromAll(request, holders);
-        }
-        blockSync.askForWhatIsMissing();
-        backfill.forgetTheRest();
-    }
-
-    /**
-     * Returns up to f + 1 voters of the highest open notarization. Unless its block is already final, an honest one of
-     * them holds what this node lacks.
-     */
-    private List<NodeId> likelyHoldersOfTheTip() {
-        return certificates.highestOpenNotarization().stream()
-                .flatMap(notarization -> notarization.voters().entries().stream())
-                .map(voter -> NodeId.ordering(voter.signer()))
-                .filter(voter -> !voter.equals(identity.self()))
-                .limit(identity.epoch().ordering().faults() + 1L)
-                .toList();
     }
 }

@@ -135,6 +135,11 @@ public final class ViewDeadline {
         adapt();
     }
 
+    /** Whether every leader's last turn took under a third of a message delay, which long links do not allow. */
+    public boolean wereAllTurnsQuick() {
+        return Arrays.stream(lastTurnMillis).allMatch(turnMillis -> 9 * turnMillis < leastMillis);
+    }
+
     public void onFinalized() {
         grounds.onFinalized();
     }

@@ -1,6 +1,7 @@
 package granary.ordering.vote;
 
 import granary.ordering.view.ActiveViews;
+import granary.ordering.view.ViewDeadline;
 import granary.ordering.view.ViewState;
 import granary.protocol.crypto.Hash;
 import granary.protocol.dispersal.ProposalCode;
@@ -33,6 +34,7 @@ public final class CodedProposals {
     private final NodeId self;
     private final Host host;
     private final ActiveViews views;
+    private final ViewDeadline deadline;
     private final CollectedVotes collected;
     private final BiConsumer<NodeId, Proposal> rebuilt;
     private final ProposalCode code;
@@ -42,12 +44,14 @@ public final class CodedProposals {
             NodeIdentity identity,
             Host host,
             ActiveViews views,
+            ViewDeadline deadline,
             CollectedVotes collected,
             BiConsumer<NodeId, Proposal> rebuilt) {
         this.identity = identity;
         self = identity.self();
         this.host = host;
         this.views = views;
+        this.deadline = deadline;
         this.collected = collected;
         this.rebuilt = rebuilt;
         Epoch epoch = identity.epoch();
@@ -115,7 +119,10 @@ public final class CodedProposals {
     }
 
     private boolean isWorthCoding(Proposal proposal) {
-        return isActive && proposal.block().bytes() > MAX_WHOLE_BYTES && !collected.prefersFewMessages(proposal.view());
+        return isActive
+                && proposal.block().bytes() > MAX_WHOLE_BYTES
+                && !collected.prefersFewMessages(proposal.view())
+                && !deadline.wereAllTurnsQuick();
     }
 
     private List<NodeId> othersThan(NodeId leader) {
