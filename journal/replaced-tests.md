@@ -1652,3 +1652,8 @@ Both failed once [the chain chose the leaders](leader-order.md). `Cluster.leader
 `BackPressureTest.executorsThatTellTheLeaderOneThingAndTheVotersAnotherCannotMakeAProposalFail` allowed a weight of at most 200,000, which is exactly what one order of leaders gives.
 On `ce8b353f`, before the change, eleven other orders gave 200,000 to 225,000. The limit of 200,000 now holds in a second test, under version 2, whose order is fixed.
 Under version 3 the test keeps its lower limit and its demand that no view times out, and its upper limit is what the spare's window allows.
+
+## Stalled execution, with two lanes' batches acknowledged apart
+
+`BackPressureTest.stalledExecutionStopsTheSpareFirstAndTheReservationsAfterIt` expects exactly 14 batches from the spare. Its holders acknowledged the two batches of a tick in separate messages, so a leader could lawfully propose one before it had heard of the other.
+That happened about once in fourteen ticks, and in the fourteenth tick it leaves the spare 13. An orderer that runs its rules less often changed the random draws, and met that case. The holders now acknowledge both together, as real ones do. The seed, the load and every assertion are unchanged.

@@ -27,8 +27,15 @@ class BackPressureTest {
     @Test
     void stalledExecutionStopsTheSpareFirstAndTheReservationsAfterIt() {
         cluster.stallExecutionAt(0);
-        cluster.every(100, () -> cluster.offer(cluster.batches.next(SHARED, 1000)));
-        cluster.every(100, () -> cluster.offer(cluster.batches.next(new MemberId(0), 1000)));
+        cluster.every(100, () -> {
+            // In one acknowledgement, so that no early block takes one of the two alone.
+            var both = List.of(cluster.batches.next(SHARED, 1000), cluster.batches.next(new MemberId(0), 1000));
+            for (int holder = 0; holder < cluster.world.genesis().storage().quorum(); holder++) {
+                cluster.holder(holder)
+                        .sendToAll(
+                                cluster.world.genesis().ordering().nodes(), cluster.batches.acknowledged(holder, both));
+            }
+        });
 
         cluster.world.runFor(6000);
 
