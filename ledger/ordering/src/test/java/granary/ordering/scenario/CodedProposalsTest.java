@@ -20,6 +20,7 @@ import granary.testbed.byzantine.support.Forgery;
 import granary.testbed.sim.NetworkSize;
 import granary.testbed.sim.Observer;
 import granary.testbed.sim.SimMessage;
+import granary.testbed.sim.SimNetwork;
 import granary.testbed.sim.SimNode;
 import granary.testbed.sim.SimProcess;
 import granary.testbed.sim.SimWorld;
@@ -38,19 +39,11 @@ class CodedProposalsTest {
     private final long view;
     private final SimNode leader;
 
-    /** A whole block takes longer than the deadline. */
     CodedProposalsTest() {
-        cluster.world.links().delay(envelope -> {
-            boolean isLarge = (envelope.message() instanceof Proposal proposal
-                            && !proposal.block().isEmpty()
-                            && envelope.from().isHonest())
-                    || envelope.carries(BlockBody.class);
-            return envelope.from() == envelope.to() || !envelope.carries(OrderingMessage.class)
-                    ? 0
-                    : isLarge ? 400 : 20;
-        });
+        SimNetwork.Rule longLinks = lengthenLinks();
         cluster.world.runUntil(() -> cluster.chain().size() == 1, 5000);
         cluster.world.runFor(200);
+        longLinks.lift();
         view = cluster.view();
         leader = cluster.leaderOf(view);
     }
@@ -111,6 +104,7 @@ class CodedProposalsTest {
     }
 
     private void assertLargeBlockIsOrderedInItsView() {
+        lengthenLinks();
         cluster.world.observe(new Observer() {
             @Override
             public void sent(SimProcess from, Collection<? extends Peer> to, Message message) {
@@ -128,6 +122,20 @@ class CodedProposalsTest {
         assertThat(cluster.chain().getLast().header().view()).isEqualTo(view);
         assertThat(cluster.chain().getLast().bytes()).isGreaterThan(20_000);
         assertThat(cluster.honest()).allMatch(node -> node.monitor().metric("views.timed_out") == 0);
+    }
+
+    /** A whole block takes longer than the deadline. This rule must come last, since no later one sees what it delays. */
+    private SimNetwork.Rule lengthenLinks() {
+        return cluster.world.links().delay(envelope -> {
+            boolean isLarge = (envelope.message() instanceof Proposal proposal
+                            && !proposal.block().isEmpty()
+                            && envelope.from().isHonest())
+                    || envelope.carries(BlockBody.class)
+                    || envelope.carries(OrderingMessage.History.class);
+            return envelope.from() == envelope.to() || !envelope.carries(OrderingMessage.class)
+                    ? 0
+                    : isLarge ? 400 : 20;
+        });
     }
 
     private Piece withOtherData(ProposalPiece sent) {
