@@ -26,6 +26,7 @@ final class LinkAdmission {
     private final PeerQuota outsiderQuota;
     private final LinkScheduler memberTurns;
     private final LinkScheduler holderTurns;
+    private final CongestionControl congestion = new CongestionControl();
     private long clientConnections;
 
     LinkAdmission(Links owner, Map<Peer, Link> links) {
@@ -118,6 +119,9 @@ final class LinkAdmission {
         if (links.containsKey(peer) || !quota.hasRoomForConnection()) {
             Link.abort(channel);
         } else {
+            if (!(owner.roster().self() instanceof ClientId)) {
+                congestion.choose(channel);
+            }
             add(key, peer, origin, channel, quota);
         }
     }
