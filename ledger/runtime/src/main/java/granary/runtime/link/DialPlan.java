@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -36,8 +37,10 @@ final class DialPlan {
     private final Map<DialTarget, Dialer> kept = new HashMap<>();
     private final Map<DialTarget, Dialer> tried = new HashMap<>();
 
-    /** Whether every wanted link is up and no amendment is pending, so that a round need not go through the directory. */
-    private boolean isComplete;
+    /** The seated nodes that are wanted and may have no lasting link, so that a round need not go through the directory. */
+    private final Set<PublicKey> missing = new LinkedHashSet<>();
+
+    private Set<PublicKey> seated = Set.of();
 
     /**
      * @param wanted must always say the same of a seat
@@ -55,14 +58,22 @@ final class DialPlan {
         nextRound();
     }
 
-    void onNodeLost() {
-        isComplete = false;
+    void onLinkLost(PublicKey key) {
+        if (seated.contains(key)) {
+            missing.add(key);
+        }
     }
 
     void follow() {
-        isComplete = false;
+        List<PublicKey> wantedKeys = wantedKeys();
+        seated = wantedKeys.stream()
+                .filter(key -> links.roster().nameOf(key) instanceof NodeId)
+                .collect(Collectors.toSet());
+        missing.clear();
+        missing.addAll(seated);
+
         Set<DialTarget> due = new LinkedHashSet<>();
-        for (PublicKey key : wantedKeys()) {
+        for (PublicKey key : wantedKeys) {
             if (links.roster().dials(key)) {
                 directory()
                         .addressOf(key)
@@ -94,19 +105,14 @@ final class DialPlan {
         nextRound();
         tried.values().removeIf(Dialer::hasStopped);
         links.reachability().onRound();
-        if (isComplete) {
+        if (directory().amendment().isPresent()) {
+            // Its deadline changes how eagerly its newcomers are dialed.
+            follow();
+        }
+        missing.removeIf(links::hasLastingLinkTo);
+        if (missing.isEmpty() || links.roster().self() instanceof Outsider) {
             return;
         }
-        follow();
-        if (links.roster().self() instanceof Outsider) {
-            return;
-        }
-        List<PublicKey> seated = wantedKeys().stream()
-                .filter(key -> links.roster().nameOf(key) instanceof NodeId)
-                .toList();
-        List<PublicKey> missing =
-                seated.stream().filter(key -> !links.hasLastingLinkTo(key)).toList();
-        isComplete = missing.isEmpty() && directory().amendment().isEmpty();
         tryOneOf(addressesOf(missing.stream().filter(key -> !links.roster().dials(key))));
         if (3 * missing.size() > seated.size()) {
             contacts.forEach(address -> tryOnce(new DialTarget(null, address, Persistence.ONCE)));

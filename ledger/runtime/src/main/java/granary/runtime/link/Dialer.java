@@ -5,7 +5,9 @@ import granary.protocol.genesis.Peer;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ConnectTimeoutException;
 import io.netty.util.NetUtil;
+import java.net.ConnectException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
@@ -29,6 +31,13 @@ import org.jspecify.annotations.Nullable;
 final class Dialer {
     private static final long FIRST_WAIT_MILLIS = 50;
     private static final long LONGEST_WAIT_MILLIS = 800;
+
+    /**
+     * A machine that refuses has no process on that port, and one takes seconds to start. Every node and client dials it
+     * meanwhile, which on a shared machine takes the processors that it needs. See journal/link-cost.md.
+     */
+    private static final long LONGEST_REFUSED_WAIT_MILLIS = 1_600;
+
     private static final long LONGEST_PATIENT_WAIT_MILLIS = 30_000;
     private static final long HEAD_START_MILLIS = 250;
     /** A link that ends sooner was probably refused, and does not reset the backoff. */
@@ -86,7 +95,12 @@ final class Dialer {
                     links.otherReleases().remove(node);
                     links.refusals().remove(Objects.requireNonNull(target.key()));
                 }
-                dialLater();
+                if (attempt.cause() instanceof ConnectException cause && !(cause instanceof ConnectTimeoutException)) {
+                    waitMillis = Math.max(waitMillis, LONGEST_WAIT_MILLIS);
+                    dialLater(LONGEST_REFUSED_WAIT_MILLIS);
+                } else {
+                    dialLater();
+                }
             }
         }
     }
@@ -189,16 +203,18 @@ final class Dialer {
     }
 
     private void dialLater() {
+        dialLater(LONGEST_WAIT_MILLIS);
+    }
+
+    private void dialLater(long longestEagerMillis) {
         stopped |= target.persistence() == DialTarget.Persistence.ONCE
                 || target.persistence() == DialTarget.Persistence.CALL_BACK;
         if (!links.isClosed() && !stopped) {
+            boolean isEager = target.persistence() == DialTarget.Persistence.EAGER;
+            waitMillis = Math.min(waitMillis, isEager ? longestEagerMillis : LONGEST_PATIENT_WAIT_MILLIS);
             long spreadMillis = ThreadLocalRandom.current().nextLong(waitMillis / 2, waitMillis);
             var _ = links.loop().schedule(this::dial, spreadMillis, TimeUnit.MILLISECONDS);
-            waitMillis = Math.min(
-                    2 * waitMillis,
-                    target.persistence() == DialTarget.Persistence.EAGER
-                            ? LONGEST_WAIT_MILLIS
-                            : LONGEST_PATIENT_WAIT_MILLIS);
+            waitMillis *= 2;
         }
     }
 }

@@ -397,8 +397,8 @@ public final class Links implements Network {
 
     void closed(Link link) {
         links.remove(link.peer());
-        if (dialPlan != null && !(link.peer() instanceof ClientId)) {
-            dialPlan.onNodeLost();
+        if (dialPlan != null) {
+            dialPlan.onLinkLost(link.key());
         }
         monitor.gauge("links", links.size());
         listener.disconnected(link.peer());
