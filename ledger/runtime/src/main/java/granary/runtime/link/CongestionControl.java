@@ -1,6 +1,7 @@
 package granary.runtime.link;
 
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
 import io.netty.channel.unix.Socket;
 import io.netty.channel.unix.UnixChannel;
 import java.io.IOException;
@@ -12,7 +13,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Has one node's links to other machines use BBR. A block is a sudden burst on a quiet link, and after a few losses Linux's
- * usual CUBIC takes several round trips to send one. See journal/link-cost.md.
+ * usual CUBIC takes several round trips to send one. See journal/link-records.md.
  */
 final class CongestionControl {
     private static final Logger LOG = LoggerFactory.getLogger(CongestionControl.class);
@@ -40,7 +41,7 @@ final class CongestionControl {
             socket.setRawOpt(
                     IPPROTO_TCP, TCP_CONGESTION, ByteBuffer.wrap(algorithm.getBytes(StandardCharsets.US_ASCII)));
             return true;
-        } catch (IOException _) {
+        } catch (IOException | ChannelException _) {
             return false;
         }
     }

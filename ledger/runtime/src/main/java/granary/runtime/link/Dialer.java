@@ -34,7 +34,7 @@ final class Dialer {
 
     /**
      * A machine that refuses has no process on that port, and one takes seconds to start. Every node and client dials it
-     * meanwhile, which on a shared machine takes the processors that it needs. See journal/link-cost.md.
+     * meanwhile, which on a shared machine takes the processors that it needs. See journal/link-records.md.
      */
     private static final long LONGEST_REFUSED_WAIT_MILLIS = 1_600;
 

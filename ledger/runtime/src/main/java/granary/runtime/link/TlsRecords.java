@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Passes a proven connection's bytes through its TLS engine, in the {@link LoopBuffers}. It takes the place of Netty's
  * {@link SslHandler}, which has run the handshake, and so has met all that a stranger can send. The engine still parses and
- * checks every record. See journal/link-cost.md.
+ * checks every record. See journal/link-records.md.
  */
 final class TlsRecords extends ChannelDuplexHandler {
     /** A peer that asks for new keys, and does not read the answers, loses its link when this many wait. */

@@ -11,7 +11,7 @@ import org.junit.jupiter.api.condition.EnabledIf;
 
 @EnabledIf("io.netty.channel.epoll.Epoll#isAvailable")
 class CongestionControlTest {
-    /** Linux allows Reno to everybody, and no machine has it by default. */
+    /** Linux allows Reno to everybody, and it is hardly ever the default. */
     @Test
     void aSocketTakesAnAlgorithmThatTheKernelHasAndKeepsItAfterARefusal() throws Exception {
         var channel = new EpollSocketChannel();
