@@ -13,7 +13,7 @@ Anything that is not this ledger's own idea should come from [a library](../docs
 | The hash table of ids | `LongHashTable` | Members choose the keys, so the hash must be secret, and millions of rows must cost no objects ([journal](id-window.md)) | The simulator's model |
 | UUIDv7 | `TransactionId` | Its time and random bits must come from the ports | Golden vectors |
 | Noticing that a store has lost a write | `runtime.disk` | RocksDB takes a log or a list of files that ends early for a crash, and goes on without the rest ([journal](bugs/B4-hole-in-the-store.md)) | `DamageSweepTest`, `PowerCutTest` |
-| Passing a proven link's bytes through the TLS engine | `TlsRecords` | Netty's handler and its four pooled buffers cost more than the encryption and the socket ([journal](link-cost.md)). It still runs every handshake | `TlsRecordsTest`, with random cuts and damage, against that handler |
+| Passing a proven link's bytes through the TLS engine | `TlsRecords` | Netty's handler and its four pooled buffers cost more than the encryption and the socket ([journal](link-records.md)). It still runs every handshake | `TlsRecordsTest`, with random cuts and damage, against that handler |
 | Cutting a stream into frames | `FrameReader` | A frame's bytes count against its sender's memory limit as they arrive | Fuzzing |
 | Reading the logs, blob files and unindexed tables of a damaged database | `SoundRows`, `UnindexedRows` | The Java library of RocksDB reads them only through a database that opens ([journal](salvage.md)) | `DatabaseSalvageTest`, on files that RocksDB wrote |
 | Counters and histograms in memory | `runtime.monitor` | A registry would take most of a storage node's spare memory ([journal](metrics.md)) | `promtool`, on every page |
