@@ -53,7 +53,7 @@ public final class Transport {
         return new MultiThreadIoEventLoopGroup(
                 threads,
                 new DefaultThreadFactory(name, true),
-                EPOLL ? EpollIoHandler.newFactory(0, Nap::new) : NioIoHandler.newFactory());
+                EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
     }
 
     static Bootstrap dialing(EventLoop loop, Consumer<Channel> opened) {
