@@ -1652,3 +1652,7 @@ Both failed once [the chain chose the leaders](leader-order.md). `Cluster.leader
 `BackPressureTest.executorsThatTellTheLeaderOneThingAndTheVotersAnotherCannotMakeAProposalFail` allowed a weight of at most 200,000, which is exactly what one order of leaders gives.
 On `ce8b353f`, before the change, eleven other orders gave 200,000 to 225,000. The limit of 200,000 now holds in a second test, under version 2, whose order is fixed.
 Under version 3 the test keeps its lower limit and its demand that no view times out, and its upper limit is what the spare's window allows.
+
+## A refusal that names its step
+
+`HiddenRefusalsTest.executorsThatBeganFromASnapshotOutvoteTheLiars` compares a whole result. Results now [name their step](refused-step.md), so the expected one has step 0 and its payer. Nothing else in it changed.

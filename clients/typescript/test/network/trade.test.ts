@@ -66,7 +66,7 @@ async function run(origin: bigint, operations: Operation[], ...signers: Signer[]
   const explained = await post('/v1/drafts/explain', `{"draft": ${draft.toFile()}}`);
   const ours = plainWords(draft);
   for (const line of [...ours.operations, ...ours.assets, ...ours.signers, ours.window, ...ours.cautions]) {
-    assert.ok(explained.includes(line), `Java does not say "${line}", but ${explained}`);
+    assert.ok(explained.includes(line.replaceAll('\n', '\\n')), `Java does not say "${line}", but ${explained}`);
   }
   await settle(client, transaction);
   const again = await post('/v1/transactions', JSON.stringify({ transaction: toBase64(transaction.bytes) }));
@@ -351,4 +351,33 @@ test('a payment is returned in parts but not beyond, and Java reads the link in 
     assert.ok(file.includes(`"returns": "104.${paid.key.id}.0"`));
     assert.match(await granary('verify', await fileWith('returned.json', file), '--genesis', GENESIS_FILE), /^Genuine/);
   }
+});
+
+test('a clearing names the account that is short, in a receipt that Java accepts, and then settles', async () => {
+  const [house, debtor, creditor] = [106n, 107n, 108n];
+  const terms = { from: debtor, to: house, poster: house, releaser: house, amount: 10n, expiresMillis: 0n };
+  const hold = holdId((await run(debtor, [{ type: 'place-hold', ...terms }], accountKey(debtor))).key, 0);
+  const clearing = (amount: bigint): Operation[] => [
+    {
+      type: 'clear',
+      house,
+      positions: [
+        { account: creditor, amount },
+        { account: debtor, amount: -amount, hold },
+      ],
+    },
+  ];
+
+  const short = await sign(genesis, { origin: house, operations: clearing(11n) }, accountKey(house));
+  const answer = await client.submit(short, PATIENTLY);
+  assert.ok(answer.status === 'refused');
+  assert.deepEqual([answer.outcome, answer.step, answer.account], ['insufficient-funds', 0, debtor]);
+  const file = await fileWith('short.json', writeReceiptFile(genesis, short, answer.receipt));
+  assert.match(await granary('verify', file, '--genesis', GENESIS_FILE), /Operation 1 was refused, over account 107/);
+
+  await run(house, clearing(7n), accountKey(house));
+  assert.equal((await client.hold(hold, PATIENTLY)).value?.state, 'posted');
+  const statement = await client.statement(debtor, {}, PATIENTLY);
+  const statementFile = await fileWith('cleared.csv', writeStatementFile(genesis, statement.proof, 'csv'));
+  assert.match(await granary('verify', statementFile, '--genesis', GENESIS_FILE), /^Genuine/);
 });

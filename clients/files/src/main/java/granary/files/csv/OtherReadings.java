@@ -31,6 +31,7 @@ record OtherReadings(List<String> required, Function<CsvRow, ?> parse) {
             .map(Currency::getCurrencyCode)
             .collect(Collectors.joining("|", "[A-Z]{0,2}\\p{Sc}|(?i:", ")"));
     private static final Pattern UNIT = Pattern.compile("^([+']|%1$s)\\h?|\\h?(%1$s|[A-Z]{3})$".formatted(CURRENCY));
+    private static final Pattern MARK = Pattern.compile("[.,'\u2019\\h]");
     private static final Pattern CENTS = Pattern.compile("[.,][0-9]{1,2}$");
     private static final Pattern INDIAN_AMOUNT = Pattern.compile("[1-9][0-9]?(,[0-9]{2}){1,9},[0-9]{3}(\\.[0-9]+)?");
     private static final Pattern DIGITS = Pattern.compile("[0-9]+");
@@ -122,7 +123,10 @@ record OtherReadings(List<String> required, Function<CsvRow, ?> parse) {
      */
     void requireUnshifted(CsvRow row, String column, Supplier<String> written) {
         int index = row.columns().indexOf(column);
-        if (index < 0 || index + 1 >= row.cells().size()) {
+        // Stripping a unit is slow, and a cell with no mark is no marked number either way.
+        if (index < 0
+                || index + 1 >= row.cells().size()
+                || !MARK.matcher(row.cells().get(index + 1)).find()) {
             return;
         }
         String next = UNIT.matcher(row.cells().get(index + 1)).replaceAll("").replaceFirst("(?<=[.,])-$", "00");

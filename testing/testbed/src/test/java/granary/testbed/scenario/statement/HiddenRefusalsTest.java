@@ -7,6 +7,7 @@ import granary.protocol.message.StorageMessage;
 import granary.protocol.state.Outcome;
 import granary.protocol.state.RefusalPage;
 import granary.protocol.state.RefusalQuery;
+import granary.protocol.state.RefusedStep;
 import granary.protocol.state.Result;
 import granary.protocol.transaction.Transaction;
 import granary.testbed.byzantine.plan.Lie;
@@ -40,7 +41,7 @@ class HiddenRefusalsTest {
                 .refusals(new RefusalQuery(1, 0, height), Simulation.TIMEOUT_MILLIS, page::complete));
 
         assertThat(indexed.ledger.await(page).orElseThrow().refusals())
-                .containsExactly(new Result(refused.key(), Outcome.INSUFFICIENT_FUNDS));
+                .containsExactly(new Result(refused.key(), Outcome.INSUFFICIENT_FUNDS, new RefusedStep(0, 0)));
     }
 
     private static void wipeAndSnapshot(IndexedLedger indexed, SimNode executor) {
