@@ -1657,3 +1657,6 @@ Under version 3 the test keeps its lower limit and its demand that no view times
 
 `BackPressureTest.stalledExecutionStopsTheSpareFirstAndTheReservationsAfterIt` expects exactly 14 batches from the spare. Its holders acknowledged the two batches of a tick in separate messages, so a leader could lawfully propose one before it had heard of the other.
 That happened about once in fourteen ticks, and in the fourteenth tick it leaves the spare 13. An orderer that runs its rules less often changed the random draws, and met that case. The holders now acknowledge both together, as real ones do. The seed, the load and every assertion are unchanged.
+## A refusal that names its step
+
+`HiddenRefusalsTest.executorsThatBeganFromASnapshotOutvoteTheLiars` compares a whole result. Results now [name their step](refused-step.md), so the expected one has step 0 and its payer. Nothing else in it changed.
