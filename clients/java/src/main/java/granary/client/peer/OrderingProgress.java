@@ -17,14 +17,18 @@ public final class OrderingProgress {
     /** A promptly sealed block that has results, or came on time, moves the reach by this percentage of a tick. A backlog drains at least as fast. */
     private static final int PROMPT_PERCENT = 150;
 
-    /** Other blocks move the reach by this percentage of the time between them. Their leaders may be faulty, or execution full. It is halved while seals lag by a whole deadline. */
+    /** Other blocks, and all while the ledger is late, move the reach by this percentage of the time between them. */
     private static final int DOUBTFUL_PERCENT = 50;
 
+    /** While seals have lately lagged by half a deadline, every block moves the reach by only this percentage of that time. Copies would make it later. */
+    private static final int OVERLOADED_PERCENT = 25;
+
     /** For how long after a quorum has confirmed that seals lag, one executor's late seals are taken at face value. */
-    private static final long LAG_BELIEVED_MILLIS = 8000;
+    private static final long LAG_BELIEVED_MILLIS = 5000;
 
     private final Timing timing;
     private long quorumSinceMillis = Long.MAX_VALUE;
+    private long overloadConfirmedMillis = LedgerClock.NEVER;
     private long lagConfirmedMillis = LedgerClock.NEVER;
     private long reachMillis = LedgerClock.NEVER;
 
@@ -72,10 +76,9 @@ public final class OrderingProgress {
         if (!heldBack) {
             long ticksMillis = blocks * timing.tickMillis();
             boolean onTime = elapsedMillis <= ticksMillis + timing.tickMillis() / 4;
-            int doubtfulPercent = queueMillis > timing.receiptDeadlineMillis() ? DOUBTFUL_PERCENT / 2 : DOUBTFUL_PERCENT;
-            long stepMillis = prompt && (worked || onTime)
+            long stepMillis = !isLedgerLate(nowMillis) && (worked || onTime)
                     ? ticksMillis * PROMPT_PERCENT / 100
-                    : Math.min(elapsedMillis, 4 * ticksMillis) * doubtfulPercent / 100;
+                    : Math.min(elapsedMillis, 4 * ticksMillis) * (nowMillis - overloadConfirmedMillis < LAG_BELIEVED_MILLIS ? OVERLOADED_PERCENT : DOUBTFUL_PERCENT) / 100;
             reachMillis = Math.max(reachMillis, Math.min(reachMillis + stepMillis, dueMillis - allowanceMillis()));
         }
     }
@@ -111,6 +114,7 @@ public final class OrderingProgress {
         boolean late = lagMillis > timing.tickMillis() + 2 * timing.delayMillis();
         if (late && quorumSinceMillis <= nowMillis - 2 * timing.delayMillis()) {
             lagConfirmedMillis = nowMillis;
+            overloadConfirmedMillis = lagMillis > timing.receiptDeadlineMillis() / 2 ? nowMillis : overloadConfirmedMillis;
         }
         return late && isLedgerLate(nowMillis);
     }

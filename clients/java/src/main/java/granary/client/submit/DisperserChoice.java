@@ -32,6 +32,14 @@ final class DisperserChoice {
     /** While the own lane is no quicker, a disperser is allowed at most this many receipt deadlines more than usual. */
     private static final int MOST_GRACE_DEADLINES = 4;
 
+    /** The likeliest reason why a parcel was not ordered in time. */
+    enum Cause {
+        DISPERSER,
+        LATE_LEDGER,
+        /** The disperser has said that the shortcut is oversubscribed, or is being passed over. */
+        LACK_OF_ROOM
+    }
+
     /** One shared disperser, as this client knows it. */
     static final class Candidate {
         final NodeId node;
@@ -61,6 +69,9 @@ final class DisperserChoice {
     private long opensMillis = LedgerClock.NEVER;
     private long congestedMillis = LedgerClock.NEVER;
     private long pauseMillis;
+    private int advisedLanes;
+    private long advisedMillis = LedgerClock.NEVER;
+    private boolean closedForLackOfRoom;
 
     /** The disperser that is tried first while the load is light. */
     private Optional<Candidate> advised = Optional.empty();
@@ -113,9 +124,14 @@ final class DisperserChoice {
                 .min(Comparator.comparingLong(each -> Math.max(each.failedMillis, each.restsUntilMillis)));
     }
 
-    /** While fewer lanes suffice, the members share the first few dispersers. */
-    void onAdvice(int lanes) {
-        advised = lanes == 0 || lanes >= dispersers.size() ? Optional.empty() : find(dispersers.get(member % lanes));
+    /** While fewer lanes suffice, the members share the first few dispersers. Those learn of a rise at different times, so the highest advice lasts a while. */
+    void onAdvice(int lanes, long nowMillis) {
+        int count = lanes == 0 ? dispersers.size() : Math.min(lanes, dispersers.size());
+        if (count >= advisedLanes || nowMillis - advisedMillis >= 2 * leastMillis) {
+            advisedLanes = count;
+            advisedMillis = nowMillis;
+            advised = count == dispersers.size() ? Optional.empty() : find(dispersers.get(member % count));
+        }
     }
 
     void onSilence(Candidate disperser, long nowMillis) {
@@ -139,9 +155,8 @@ final class DisperserChoice {
      * The disperser has not got a parcel ordered in time. Parcels that it was handed before its last failure tell nothing new.
      *
      * @param alone whether another disperser might have done better
-     * @param ledgerKeptUp whether seals were prompt, so that the fault seems to be the disperser's
      */
-    void onFailure(Candidate disperser, long handedMillis, boolean alone, boolean ledgerKeptUp, long nowMillis) {
+    void onFailure(Candidate disperser, long handedMillis, boolean alone, Cause cause, long nowMillis) {
         if (handedMillis < disperser.failedMillis) {
             return;
         }
@@ -153,8 +168,9 @@ final class DisperserChoice {
                     ? Math.min(PAUSE_GROWTH * pauseMillis, AVOIDED_MILLIS)
                     : leastMillis;
             closedMillis = nowMillis;
+            closedForLackOfRoom = cause == Cause.LACK_OF_ROOM;
             ownLaneOnProbation = true;
-            opensMillis = nowMillis + (ledgerKeptUp ? AVOIDED_MILLIS : pauseMillis);
+            opensMillis = nowMillis + (cause == Cause.DISPERSER ? AVOIDED_MILLIS : pauseMillis);
         }
     }
 
@@ -164,7 +180,7 @@ final class DisperserChoice {
      */
     void onOwnLaneNoBetter(long nowMillis) {
         ownLaneOnProbation = false;
-        opensMillis = Math.min(opensMillis, Math.max(closedMillis + pauseMillis, congestedMillis + leastMillis));
+        shortenPause();
         graceMillis = Math.min(graceMillis(nowMillis) + deadlineMillis, MOST_GRACE_DEADLINES * deadlineMillis);
         gracedMillis = nowMillis;
     }
@@ -172,6 +188,11 @@ final class DisperserChoice {
     /** The first parcels in the own lane do not count, since a run of faulty leaders could hold those up too. */
     boolean isTestOfOwnLane(long launchedMillis) {
         return ownLaneOnProbation && launchedMillis >= closedMillis + deadlineMillis;
+    }
+
+    /** The dispersers may be blameless, so the pause is no longer than if the ledger had been late when they failed. */
+    void shortenPause() {
+        opensMillis = Math.min(opensMillis, Math.max(closedMillis + pauseMillis, congestedMillis + leastMillis));
     }
 
     void onPromptInOwnLane() {
@@ -190,7 +211,7 @@ final class DisperserChoice {
 
     /** The shortcut draws on the spare, which overloaded executors give up first. A return would only be late again. */
     void onCongestion(long nowMillis) {
-        if (nowMillis < opensMillis) {
+        if (nowMillis < opensMillis && closedForLackOfRoom) {
             congestedMillis = nowMillis;
             opensMillis = Math.max(opensMillis, nowMillis + leastMillis);
         }

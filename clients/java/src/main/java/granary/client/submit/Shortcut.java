@@ -1,5 +1,6 @@
 package granary.client.submit;
 
+import granary.client.submit.DisperserChoice.Cause;
 import granary.client.peer.LedgerClock;
 import granary.client.peer.PeerHealth;
 import granary.client.submit.DisperserChoice.Candidate;
@@ -89,7 +90,7 @@ final class Shortcut {
         disperser.unanswered -= answers;
         disperser.heardMillis = nowMillis;
         if (reply.intent() == Intent.PROMISED) {
-            choice.onAdvice(reply.lanes());
+            choice.onAdvice(reply.lanes(), nowMillis);
         }
         choice.onSignOfLife(disperser, nowMillis);
         boolean withdrawn = reply.intent() == Intent.WITHDRAWN;
@@ -153,9 +154,10 @@ final class Shortcut {
     void onFailure(Parcel parcel, long nowMillis) {
         if (parcel.disperser != null) {
             boolean alone = !parcel.hedged && parcel.intent != Intent.BEST_EFFORT;
-            boolean ledgerKeptUp = parcel.intent != Intent.BEST_EFFORT
-                    && ledger.progress().queueMillis() <= timing.viewDeadlineMillis();
-            choice.onFailure(parcel.disperser, parcel.handedMillis, alone, ledgerKeptUp, nowMillis);
+            Cause cause = parcel.intent == Intent.BEST_EFFORT
+                    ? Cause.LACK_OF_ROOM
+                    : ledger.progress().isLedgerLate(nowMillis) ? Cause.LATE_LEDGER : Cause.DISPERSER;
+            choice.onFailure(parcel.disperser, parcel.handedMillis, alone, cause, nowMillis);
             parcel.disperser = null;
         }
     }
@@ -166,6 +168,9 @@ final class Shortcut {
             ownLaneHopedMillis = Math.max(ownLaneHopedMillis, nowMillis - timing.receiptDeadlineMillis());
         }
         ownLaneLateMillis = nowMillis;
+        if (!parcel.byShortcut && ledger.progress().isLedgerLate(nowMillis)) {
+            choice.shortenPause();
+        }
         if (nowMillis - ownLaneHopedMillis >= TRIAL_INTERVAL_MILLIS) {
             ownLaneHopedMillis = nowMillis;
             choice.reopen(nowMillis);

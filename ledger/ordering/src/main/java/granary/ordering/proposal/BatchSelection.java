@@ -21,7 +21,7 @@ import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 
 /**
- * Chooses the batches of one block. Those that have places in the queue of {@link RoomReservations} come first. Shared lanes within their members' reservations may then fill half of the block. Next come any
+ * Chooses the batches of one block. Those that have places in the queue of {@link RoomReservations} come first. Shared lanes within their members' reservations may then fill half of the block, oldest batch first. Next come any
  * others within their members' reservations, and then those that draw on the spare. In the last two passes the lane with
  * the least recent usage goes next, so a scarce spare is shared equally among those that wait for it.
  *
@@ -57,6 +57,10 @@ final class BatchSelection {
 
         boolean nextHasPlace() {
             return !batches.isEmpty() && batches.element().hasPlace();
+        }
+
+        long nextVouchedMillis() {
+            return batches.isEmpty() ? Long.MAX_VALUE : batches.element().vouchedMillis;
         }
 
         /** A block holds about two bytes of certificate for each unit of weight. */
@@ -125,7 +129,7 @@ final class BatchSelection {
     /** Selects the batches, and charges the budget for them. */
     CertificateBuilder select() {
         var reserved = new Pass(this::fitsReservation, this::usageAfterNextBatch);
-        var shortcuts = new Pass(this::fitsHalfForShortcuts, lane -> lane.weight);
+        var shortcuts = new Pass(this::fitsHalfForShortcuts, Waiting::nextVouchedMillis);
         shortcuts.hasGivenATurn = true;
         var spare = new Pass(this::fitsSpare, lane -> lane.weight);
         for (int shareBytes = firstShareBytes; shareBytes < 2 * maxBytes; shareBytes *= 2) {
@@ -178,10 +182,11 @@ final class BatchSelection {
 
     /** If the shared lanes had only what members' own lanes leave, each member that left the shortcut would drive out more. */
     private boolean fitsHalfForShortcuts(BatchHeader batch) {
-        return 2 * certificate.bytes() < maxBytes
-                && 2 * (budget.spareWeight() + batch.weight()) <= budget.maxWeight()
-                && queue.isShortcutOfReserved(batch)
-                && fitsSpare(batch);
+        return 2 * certificate.bytes() < maxBytes && queue.isShortcutOfReserved(batch) && hasWeightForShortcut(batch);
+    }
+
+    private boolean hasWeightForShortcut(BatchHeader batch) {
+        return 2 * (budget.spareWeight() + batch.weight()) <= budget.maxWeight() && fitsSpare(batch);
     }
 
     private boolean fitsSpare(BatchHeader batch) {
@@ -231,18 +236,22 @@ final class BatchSelection {
      * batches are of different ticks. If each were taken alone, the same acknowledgements would go into block after
      * block, and the backlog would never clear.
      *
-     * <p>Only reserved batches jump their queues in this way, so that the spare is still shared in turns. None jumps
+     * <p>Only batches within the reservations jump their queues in this way, so that the spare is still shared in turns. None jumps
      * while its lane's oldest batch waits for the reservation to refill, or small batches would starve a large one.
      */
     private void takeWhatSharesTheSignatures() {
         for (Waiting lane : lanes) {
             AcknowledgementPool.Entry oldest = lane.batches.peek();
-            if (oldest != null && fitsReservation(oldest.header())) {
+            if (oldest != null && mayJump(oldest.header())) {
                 lane.batches.removeIf(entry -> certificate.mentions(entry.id)
-                        && fitsReservation(entry.header())
+                        && mayJump(entry.header())
                         && take(lane, entry, Math.min(MOSTLY_CERTIFIED_BYTES, roomFor(lane))));
             }
         }
+    }
+
+    private boolean mayJump(BatchHeader batch) {
+        return fitsReservation(batch) || (queue.isShortcutOfReserved(batch) && hasWeightForShortcut(batch));
     }
 
     /** A quorum that is cheap once it is shared may be too large for the room. The batch may still fit by itself. */

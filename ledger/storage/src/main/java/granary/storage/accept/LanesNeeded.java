@@ -57,12 +57,12 @@ final class LanesNeeded {
         }
     }
 
-    void onSubmit(int transactions, long nowMillis) {
+    void onSubmit(int weight, long nowMillis) {
         if (nowMillis - intakeFromMillis >= INTAKE_MILLIS) {
             intakeFromMillis = nowMillis;
             intakeWeight = 0;
         }
-        intakeWeight += transactions;
+        intakeWeight += weight;
         if (intakeWeight > 2 * WEIGHT_OF_LANE * INTAKE_MILLIS / 1000) {
             need(all, nowMillis);
         }

@@ -128,11 +128,11 @@ public final class SharedDisperser implements Disperser.Owner {
                 || epoch.disperserOf(client.member()).isEmpty()) {
             host.monitor().blame(client, Fault.UNEXPECTED_MESSAGE);
         } else if (hasRoomFor(client.member(), nowMillis) && (isWorking() || !replies.areSent())) {
-            int bytes = submit.transactions().stream().mapToInt(Bytes::length).sum();
-            rates.charge(client.member(), submit.transactions().size(), bytes, nowMillis);
+            int weight = weightOf(submit);
+            rates.charge(client.member(), weight, nowMillis);
             boolean promised =
                     replies.areSent() && submit.parcel() != Submit.UNNUMBERED && !rates.isOversubscribed(nowMillis);
-            lanes.onSubmit(submit.transactions().size(), nowMillis);
+            lanes.onSubmit(weight, nowMillis);
             starvation.onSubmit(ledgerMillis());
             replies.add(client, submit.parcel(), promised ? Intent.PROMISED : Intent.BEST_EFFORT);
             disperser.submit(new ClientSubmission(client, submit, promised));
@@ -140,6 +140,12 @@ public final class SharedDisperser implements Disperser.Owner {
             host.monitor().count("submits_dropped", 1);
             replies.add(client, submit.parcel(), Intent.REFUSED);
         }
+    }
+
+    /** The transactions have not been parsed yet, so their number stands for their work. */
+    private static int weightOf(Submit submit) {
+        int bytes = submit.transactions().stream().mapToInt(Bytes::length).sum();
+        return Math.max(submit.transactions().size(), bytes / BatchHeader.BYTES_PER_UNIT);
     }
 
     private boolean isWorking() {

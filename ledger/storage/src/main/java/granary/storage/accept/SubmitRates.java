@@ -40,10 +40,8 @@ final class SubmitRates {
         tickMillis = epoch.timing().tickMillis();
     }
 
-    /** The disperser has not parsed the transactions yet, so their number stands for their work. */
-    void charge(int member, int transactions, int bytes, long nowMillis) {
+    void charge(int member, int weight, long nowMillis) {
         Rate rate = of(member, nowMillis);
-        long weight = Math.max(transactions, bytes / BatchHeader.BYTES_PER_UNIT);
         rate.lasting.spend(weight, nowMillis);
         long tick = Math.floorDiv(nowMillis, tickMillis);
         rate.weightInTick = weight + (tick == rate.tick ? rate.weightInTick : 0);
