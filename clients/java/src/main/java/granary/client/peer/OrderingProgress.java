@@ -37,6 +37,7 @@ public final class OrderingProgress {
 
     private long heardMillis = LedgerClock.NEVER;
     private long workHeardMillis = LedgerClock.NEVER;
+    private boolean lastWorked;
     private long workLagMillis;
     private long queueMillis;
     private long resumedMillis = LedgerClock.NEVER;
@@ -72,10 +73,13 @@ public final class OrderingProgress {
         }
         queueMillis = !prompt && (worked || heldBack) ? lagMillis : 0;
         boolean wasIdle = !worked && prompt && views == blocks && elapsedMillis > blocks * longestBusyGapMillis();
-        idleFromMillis = worked || heldBack ? Long.MAX_VALUE : wasIdle ? nowMillis : nowMillis + longestBusyGapMillis();
+        long ticksMillis = blocks * timing.tickMillis();
+        boolean onTime = elapsedMillis <= ticksMillis + timing.tickMillis() / 4;
+        // One empty block follows the last work. More that come late are the mark of stalling leaders.
+        boolean mayBeLast = !worked && !heldBack && (onTime || lastWorked);
+        idleFromMillis = wasIdle ? nowMillis : mayBeLast ? nowMillis + longestBusyGapMillis() : Long.MAX_VALUE;
+        lastWorked = worked;
         if (!heldBack) {
-            long ticksMillis = blocks * timing.tickMillis();
-            boolean onTime = elapsedMillis <= ticksMillis + timing.tickMillis() / 4;
             long stepMillis = !isLedgerLate(nowMillis) && (worked || onTime)
                     ? ticksMillis * PROMPT_PERCENT / 100
                     : Math.min(elapsedMillis, 4 * ticksMillis) * (nowMillis - overloadConfirmedMillis < LAG_BELIEVED_MILLIS ? OVERLOADED_PERCENT : DOUBTFUL_PERCENT) / 100;

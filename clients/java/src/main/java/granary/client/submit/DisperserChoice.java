@@ -153,17 +153,15 @@ final class DisperserChoice {
 
     /**
      * The disperser has not got a parcel ordered in time. Parcels that it was handed before its last failure tell nothing new.
-     *
-     * @param alone whether another disperser might have done better
      */
-    void onFailure(Candidate disperser, long handedMillis, boolean alone, Cause cause, long nowMillis) {
+    void onFailure(Candidate disperser, long handedMillis, Cause cause, long nowMillis) {
         if (handedMillis < disperser.failedMillis) {
             return;
         }
         disperser.failedMillis = nowMillis;
         boolean again = nowMillis - Math.max(failedMillis, opensMillis) < AVOIDED_MILLIS;
         failedMillis = nowMillis;
-        if (handedMillis >= closedMillis && (again || !alone || candidates.size() == 1)) {
+        if (handedMillis >= closedMillis && (again || cause == Cause.LACK_OF_ROOM || candidates.size() == 1)) {
             pauseMillis = nowMillis - opensMillis < AVOIDED_MILLIS
                     ? Math.min(PAUSE_GROWTH * pauseMillis, AVOIDED_MILLIS)
                     : leastMillis;

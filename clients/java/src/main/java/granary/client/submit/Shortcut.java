@@ -153,11 +153,10 @@ final class Shortcut {
     /** The parcel is about to be copied into the own lane. */
     void onFailure(Parcel parcel, long nowMillis) {
         if (parcel.disperser != null) {
-            boolean alone = !parcel.hedged && parcel.intent != Intent.BEST_EFFORT;
             Cause cause = parcel.intent == Intent.BEST_EFFORT
                     ? Cause.LACK_OF_ROOM
                     : ledger.progress().isLedgerLate(nowMillis) ? Cause.LATE_LEDGER : Cause.DISPERSER;
-            choice.onFailure(parcel.disperser, parcel.handedMillis, alone, cause, nowMillis);
+            choice.onFailure(parcel.disperser, parcel.handedMillis, cause, nowMillis);
             parcel.disperser = null;
         }
     }

@@ -35,7 +35,7 @@ final class LanesNeeded {
 
     LanesNeeded(Epoch epoch, long nowMillis) {
         all = epoch.dispersers().size();
-        least = epoch.storage().size() < LEAST_HOLDERS ? all : 1;
+        least = epoch.storage().size() < LEAST_HOLDERS ? all : Math.min(1, all);
         advised = all;
         neededMillis = nowMillis - FALL_MILLIS;
     }

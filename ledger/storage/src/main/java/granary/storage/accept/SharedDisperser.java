@@ -25,8 +25,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * Batches and disperses transactions in this node's lane. It serves the members that the charter assigns to it, and any other as a
- * <b>guest</b>, within that member's reservation. It tells each client whether it will keep a parcel until it is ordered, so that
+ * Batches and disperses transactions in this node's lane. It serves the members that the charter assigns to it, and some others as
+ * <b>guests</b>, within their reservations. It tells each client whether it will keep a parcel until it is ordered, so that
  * the client need not copy it while the ledger is late. No guarantee depends on that word.
  */
 public final class SharedDisperser implements Disperser.Owner {
@@ -160,8 +160,25 @@ public final class SharedDisperser implements Disperser.Owner {
                 .filter(this::isGuest)
                 .mapToLong(disperser::waitingBytesOf)
                 .sum();
-        return rates.isWithinReservation(member, nowMillis)
+        return isWelcome(member)
+                && rates.isWithinReservation(member, nowMillis)
                 && ofGuests < identity.epoch().capacity().scaled(MAX_WAITING_BYTES_OF_GUESTS);
+    }
+
+    /**
+     * A flooder must not get its reservation at every disperser. A guest is taken where it is advised to go, by the disperser after its
+     * own, and by a later one only if those between seem to be out of use.
+     */
+    private boolean isWelcome(int member) {
+        var inTurn = new ArrayList<>(identity.epoch().dispersers());
+        if (lanes.advice() < inTurn.size() && inTurn.get(member % lanes.advice()).equals(identity.self())) {
+            return true;
+        }
+        Collections.rotate(inTurn, -inTurn.indexOf(identity.epoch().disperserOf(member).orElseThrow()));
+        int place = inTurn.indexOf(identity.self());
+        return place == 1
+                || inTurn.subList(0, place).stream()
+                        .allMatch(node -> !host.network().isConnected(node) || quotas.unorderedBatches(node) == 0);
     }
 
     private boolean isGuest(int member) {
