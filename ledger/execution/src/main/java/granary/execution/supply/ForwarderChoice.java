@@ -129,12 +129,12 @@ final class ForwarderChoice {
             return;
         }
         boolean isLinkFull = 2 * late.stream().filter(chosen::containsKey).count() > count;
-        for (NodeId holder : List.copyOf(chosen.keySet())) {
-            boolean isSlow = chosen.get(holder).owedHits >= MAX_MISSES * HITS_PER_MISS || late.contains(holder);
+        new LinkedHashMap<>(chosen).forEach((holder, forwarder) -> {
+            boolean isSlow = forwarder.owedHits >= MAX_MISSES * HITS_PER_MISS || late.contains(holder);
             if (!host.network().isConnected(holder) || (isSlow && !isLinkFull)) {
                 replace(holder, late);
             }
-        }
+        });
         List<NodeId> holders = epoch.storage().nodes();
         nextReminded = (nextReminded + 1) % holders.size();
         for (NodeId holder : holders) {
