@@ -25,6 +25,9 @@ public final class BackPressure {
      */
     private static final int EXCESS_QUEUE_DELAYS = 3;
 
+    /** An executor that is this far behind what five had run a second ago is catching up, and is not merely slower. */
+    private static final int CATCHING_UP_BLOCKS = 8;
+
     private final long leastExcessWindow;
     private final long excessQueueMillis;
     private final ExecutorProgress progress;
@@ -59,11 +62,15 @@ public final class BackPressure {
                 : cautiousQueue(tip, view);
     }
 
+    /** While five or more executors catch up, the shortcuts go by the same queue as reserved batches, or every member would turn to its own lane. */
     SpareRoom spareRoom(Ancestry.Known tip, long view) {
         UnexecutedWeight queue =
                 mayHope(tip, view) ? queueAbove(progress.heightKnownToAll(), tip) : cautiousQueue(tip, view);
         long excessWindow = leastExcessWindow + rate.weightPerSecond() * excessQueueMillis / 1000;
-        return new SpareRoom(queue.spareRoom(), Math.min(queue.spareRoom(), excessWindow - queue.weight()));
+        boolean fewAreAhead = progress.steadyHeight() - CATCHING_UP_BLOCKS > progress.heightKnownToAll();
+        return new SpareRoom(
+                (fewAreAhead ? queueForLeader(tip, view) : queue).spareRoom(),
+                Math.min(queue.spareRoom(), excessWindow - queue.weight()));
     }
 
     /**

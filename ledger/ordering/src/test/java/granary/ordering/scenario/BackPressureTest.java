@@ -148,6 +148,16 @@ class BackPressureTest {
         assertThat(cluster.failedViews()).isZero();
     }
 
+    @Test
+    void theShortcutStaysOpenWhileEightExecutorsCatchUp() {
+        holdBackEightExecutors(_ -> 0);
+        Principal shortcut = cluster.world.genesis().dispersers().getFirst();
+        cluster.every(100, () -> cluster.offer(cluster.batches.next(shortcut, 500)));
+
+        assertThat(cluster.waitsOver(10_000).getLast()).isLessThan(125);
+        assertThat(cluster.failedViews()).isZero();
+    }
+
     /** The liars and the one honest executor that is ahead make five for the flattered leader alone. */
     @Test
     void executorsThatFlatterALeaderCannotMakeItsReservedBatchesFail() {
