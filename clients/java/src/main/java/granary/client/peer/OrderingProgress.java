@@ -76,13 +76,17 @@ public final class OrderingProgress {
         long ticksMillis = blocks * timing.tickMillis();
         boolean onTime = elapsedMillis <= ticksMillis + timing.tickMillis() / 4;
         // One empty block follows the last work. More that come late are the mark of stalling leaders.
-        boolean mayBeLast = !worked && !heldBack && (onTime || lastWorked);
+        boolean mayBeLast = !worked && !heldBack && (onTime || lastWorked || nowMillis >= idleFromMillis);
         idleFromMillis = wasIdle ? nowMillis : mayBeLast ? nowMillis + longestBusyGapMillis() : Long.MAX_VALUE;
         lastWorked = worked;
         if (!heldBack) {
             long stepMillis = !isLedgerLate(nowMillis) && (worked || onTime)
                     ? ticksMillis * PROMPT_PERCENT / 100
-                    : Math.min(elapsedMillis, 4 * ticksMillis) * (nowMillis - overloadConfirmedMillis < LAG_BELIEVED_MILLIS ? OVERLOADED_PERCENT : DOUBTFUL_PERCENT) / 100;
+                    : Math.min(elapsedMillis, 4 * ticksMillis)
+                            * (nowMillis - overloadConfirmedMillis < LAG_BELIEVED_MILLIS
+                                    ? OVERLOADED_PERCENT
+                                    : DOUBTFUL_PERCENT)
+                            / 100;
             reachMillis = Math.max(reachMillis, Math.min(reachMillis + stepMillis, dueMillis - allowanceMillis()));
         }
     }
@@ -118,7 +122,8 @@ public final class OrderingProgress {
         boolean late = lagMillis > timing.tickMillis() + 2 * timing.delayMillis();
         if (late && quorumSinceMillis <= nowMillis - 2 * timing.delayMillis()) {
             lagConfirmedMillis = nowMillis;
-            overloadConfirmedMillis = lagMillis > timing.receiptDeadlineMillis() / 2 ? nowMillis : overloadConfirmedMillis;
+            overloadConfirmedMillis =
+                    lagMillis > timing.receiptDeadlineMillis() / 2 ? nowMillis : overloadConfirmedMillis;
         }
         return late && isLedgerLate(nowMillis);
     }

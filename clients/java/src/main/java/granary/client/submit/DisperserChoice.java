@@ -1,17 +1,17 @@
 package granary.client.submit;
 
-import granary.protocol.port.Network;
-import java.util.stream.Stream;
 import granary.client.peer.LedgerClock;
 import granary.client.peer.PeerHealth;
 import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.ProtocolVersions;
+import granary.protocol.port.Network;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,9 +1,9 @@
 package granary.client.submit;
 
-import granary.client.submit.DisperserChoice.Cause;
 import granary.client.peer.LedgerClock;
 import granary.client.peer.PeerHealth;
 import granary.client.submit.DisperserChoice.Candidate;
+import granary.client.submit.DisperserChoice.Cause;
 import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Timing;
@@ -42,6 +42,7 @@ final class Shortcut {
     /** When the own lane last saved something, was given a trial's turn, or began to be used. */
     private long ownLaneHopedMillis = LedgerClock.NEVER;
 
+    private boolean linkFull;
     private long ownLaneSavedMillis = LedgerClock.NEVER;
     private long ownLaneLateMillis = LedgerClock.NEVER;
 
@@ -55,6 +56,14 @@ final class Shortcut {
         this.toOwnLane = toOwnLane;
         timing = epoch.timing();
         choice = new DisperserChoice(epoch, member, peerHealth, host.network());
+    }
+
+    /**
+     * While the client's own link is full, new promises count for nothing. The shortcut would take transfers faster than the link brings
+     * their results, where the own lane's upload holds them back.
+     */
+    void setLinkFull(boolean linkFull) {
+        this.linkFull = linkFull;
     }
 
     /** Returns whether a disperser was handed the parcel. */
@@ -103,7 +112,7 @@ final class Shortcut {
                 choice.onRefusal(disperser, nowMillis);
                 moveOn(parcel);
             } else if (parcel.intent != Intent.BEST_EFFORT) {
-                parcel.intent = withdrawn ? Intent.BEST_EFFORT : reply.intent();
+                parcel.intent = withdrawn || linkFull ? Intent.BEST_EFFORT : reply.intent();
             }
         }
         return true;
@@ -136,7 +145,10 @@ final class Shortcut {
     /** While the whole ledger is late, a disperser's reply may be late too, and the parcel waits as if it had been promised. */
     boolean isEntrusted(Parcel parcel, long nowMillis) {
         return parcel.isPromised()
-                || (parcel.disperser != null && parcel.intent == null && ledger.progress().isLedgerLate(nowMillis));
+                || (parcel.disperser != null
+                        && parcel.intent == null
+                        && !linkFull
+                        && ledger.progress().isLedgerLate(nowMillis));
     }
 
     /** Whether the ledger has gone on without a parcel that a disperser has promised to keep. */
@@ -153,7 +165,7 @@ final class Shortcut {
     /** The parcel is about to be copied into the own lane. */
     void onFailure(Parcel parcel, long nowMillis) {
         if (parcel.disperser != null) {
-            Cause cause = parcel.intent == Intent.BEST_EFFORT
+            Cause cause = parcel.intent == Intent.BEST_EFFORT || linkFull
                     ? Cause.LACK_OF_ROOM
                     : ledger.progress().isLedgerLate(nowMillis) ? Cause.LATE_LEDGER : Cause.DISPERSER;
             choice.onFailure(parcel.disperser, parcel.handedMillis, cause, nowMillis);

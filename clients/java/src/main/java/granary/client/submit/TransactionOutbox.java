@@ -10,7 +10,6 @@ import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Timing;
 import granary.protocol.keys.Claim;
 import granary.protocol.message.ClientMessage.SubmitReply;
-import granary.protocol.message.ClientMessage.SubmitReply.Intent;
 import granary.protocol.port.Clock;
 import granary.protocol.port.Host;
 import granary.protocol.transaction.Transaction;
@@ -167,11 +166,7 @@ public final class TransactionOutbox implements OpenOutcomeQueries<PendingTransa
 
     /** Returns whether that node was handed so many parcels. */
     public boolean onReply(NodeId disperser, SubmitReply reply) {
-        // The shortcut would take transfers faster than a full link brings their results, where the own lane's upload
-        // holds them back.
-        boolean isDoubted = reply.intent() == Intent.PROMISED && receiptWatcher.isLinkFull() && ledger.isCurrent();
-        return shortcut.onReply(
-                disperser, isDoubted ? new SubmitReply(Intent.BEST_EFFORT, reply.parcels()) : reply, parcels);
+        return shortcut.onReply(disperser, reply, parcels);
     }
 
     public List<Parcel> launched() {
@@ -294,6 +289,7 @@ public final class TransactionOutbox implements OpenOutcomeQueries<PendingTransa
         handOverLapsed();
         boolean congested = isCongested();
         sender.setCongested(congested);
+        shortcut.setLinkFull(receiptWatcher.isLinkFull() && ledger.isCurrent());
         long nowMillis = clock.steadyMillis();
         parcels.values().stream()
                 .takeWhile(Parcel::isLaunched)

@@ -185,8 +185,9 @@ final class BatchSelection {
         return 2 * certificate.bytes() < maxBytes && queue.isShortcutOfReserved(batch) && hasWeightForShortcut(batch);
     }
 
+    /** A spare that is scarce is shared equally among all lanes. */
     private boolean hasWeightForShortcut(BatchHeader batch) {
-        return 2 * (budget.spareWeight() + batch.weight()) <= budget.maxWeight() && fitsSpare(batch);
+        return budget.leavesHalfOfSpare(batch) && fitsSpare(batch);
     }
 
     private boolean fitsSpare(BatchHeader batch) {

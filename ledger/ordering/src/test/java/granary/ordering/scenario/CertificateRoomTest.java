@@ -48,6 +48,19 @@ class CertificateRoomTest {
         assertThat(cluster.awaitOrdered(batch)).isLessThan(ONE_BLOCK_MILLIS);
     }
 
+    /** The shared lane has had the most, and has no reservation. Its members would all leave for their own lanes. */
+    @Test
+    void aSharedLaneIsNotPassedOverWhileMembersOwnLanesFillTheBlocks() {
+        NodeId shared = cluster.world.genesis().dispersers().getFirst();
+        cluster.every(100, () -> lyingLanes(14).forEach(lane -> cluster.offer(cluster.batches.next(lane, 16))));
+        cluster.world.runFor(500);
+
+        for (int i = 0; i < 5; i++) {
+            assertThat(cluster.awaitOrdered(cluster.offer(cluster.batches.next(shared, 500))))
+                    .isLessThan(2 * ONE_BLOCK_MILLIS);
+        }
+    }
+
     /** A full block takes several round trips to send, and is often late. */
     @Test
     void lanesThatWantMoreThanTheirShareDoNotFillTheBlocks() {

@@ -1,6 +1,5 @@
 package granary.protocol.dispersal;
 
-import java.util.SequencedMap;
 import granary.protocol.batch.BatchBytes;
 import granary.protocol.batch.BatchCode;
 import granary.protocol.batch.Piece;
@@ -27,8 +26,8 @@ import java.util.BitSet;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
+import java.util.SequencedMap;
 
 /**
  * Groups the transactions of one lane into batches, and disperses their erasure-coded pieces to the storage nodes. It
@@ -269,9 +268,13 @@ public final class Disperser {
         if (halfPace) {
             host.monitor().count("batches_at_half_pace", 1);
         }
-        long leavesMillis = halfPace ? Math.min(nextCutMillis, TickPhase.CUT.nextAfter(lastCutMillis, 2 * periodMillis, clock)) : lastCutMillis;
-        nextCutMillis =
-                TickPhase.CUT.nextAfter(lastCutMillis + skippedMillis, Math.max(halfPace ? 2 : 1, owner.periodsBetweenCuts(oldestWaitMillis())) * periodMillis, clock);
+        long leavesMillis = halfPace
+                ? Math.min(nextCutMillis, TickPhase.CUT.nextAfter(lastCutMillis, 2 * periodMillis, clock))
+                : lastCutMillis;
+        nextCutMillis = TickPhase.CUT.nextAfter(
+                lastCutMillis + skippedMillis,
+                Math.max(halfPace ? 2 : 1, owner.periodsBetweenCuts(oldestWaitMillis())) * periodMillis,
+                clock);
         thinPace.onCut(intake.nextWeight(), owner.processes(), lastCutMillis);
         List<TransactionIntake.Checked> batch = intake.takeBatch();
         long cutMillis = nextCutTime();
@@ -291,7 +294,9 @@ public final class Disperser {
 
     /** How long ago the oldest batch that is under way was sent. */
     public long oldestWaitMillis() {
-        return dispersals.isEmpty() ? 0 : clock.steadyMillis() - dispersals.firstEntry().getValue().sentMillis;
+        return dispersals.isEmpty()
+                ? 0
+                : clock.steadyMillis() - dispersals.firstEntry().getValue().sentMillis;
     }
 
     /** No batch overtakes one whose timer is late, since holders take a batch that is not full for its lane's last in the tick. */

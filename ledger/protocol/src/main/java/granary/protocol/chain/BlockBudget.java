@@ -92,8 +92,8 @@ public final class BlockBudget {
         return weight;
     }
 
-    public int maxWeight() {
-        return Block.maxWeight(capacity);
+    public boolean leavesHalfOfSpare(BatchHeader batch) {
+        return 2 * (spareDeficit + fromSpare(batch)) <= 1000L * Block.maxWeight(capacity);
     }
 
     /** The part of the weight that no reservation covered, rounded up. */

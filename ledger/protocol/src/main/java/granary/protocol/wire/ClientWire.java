@@ -61,7 +61,8 @@ final class ClientWire {
         return switch (message) {
             case SubmitReply(var intent, var parcels, var lanes) ->
                 out.setSubmitReply(Client.SubmitReply.newBuilder()
-                        .setIntent(intent.ordinal()).setLanes(lanes)
+                        .setIntent(intent.ordinal())
+                        .setLanes(lanes)
                         .addAllParcels(parcels));
             case Submit(var parcel, var transactions) ->
                 out.setSubmit(Client.Submit.newBuilder()
@@ -147,7 +148,8 @@ final class ClientWire {
             case SUBMIT_REPLY ->
                 new SubmitReply(
                         intentOf(in.getSubmitReply().getIntent()),
-                        in.getSubmitReply().getParcelsList(), in.getSubmitReply().getLanes());
+                        in.getSubmitReply().getParcelsList(),
+                        in.getSubmitReply().getLanes());
             case WATCH -> new Watch(unpackAll(bounded(in.getWatch().getKeysList()), TransactionKey::read));
             case OUTCOMES ->
                 new Outcomes(

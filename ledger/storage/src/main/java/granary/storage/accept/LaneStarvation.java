@@ -46,7 +46,8 @@ final class LaneStarvation {
             waitingSinceMillis = hasUnordered ? timeMillis : Long.MAX_VALUE;
             passedWeight = 0;
         } else if (timeMillis - dueMillis > waitingSinceMillis && !isStarved()) {
-            passedWeight = Math.max(0, passedWeight - Math.min(1000, timeMillis - lastBlockMillis) * passingWeight / 1000);
+            passedWeight =
+                    Math.max(0, passedWeight - Math.min(1000, timeMillis - lastBlockMillis) * passingWeight / 1000);
             passedWeight += block.batches().stream()
                     .filter(batch -> batch.disperser() instanceof MemberId)
                     .mapToInt(BatchHeader::weight)

@@ -50,7 +50,9 @@ final class LanesNeeded {
         if (elapsedMillis >= CHAIN_MILLIS) {
             // A long gap is a stall or this node's start, and says nothing of the load.
             if (elapsedMillis < 2 * CHAIN_MILLIS) {
-                need(Math.clamp(Math.ceilDiv(1000 * chainWeight / elapsedMillis, WEIGHT_OF_LANE), least, all), nowMillis);
+                need(
+                        Math.clamp(Math.ceilDiv(1000 * chainWeight / elapsedMillis, WEIGHT_OF_LANE), least, all),
+                        nowMillis);
             }
             chainFromMillis = block.header().timeMillis();
             chainWeight = 0;

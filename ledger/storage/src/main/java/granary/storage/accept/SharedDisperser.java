@@ -171,10 +171,12 @@ public final class SharedDisperser implements Disperser.Owner {
      */
     private boolean isWelcome(int member) {
         var inTurn = new ArrayList<>(identity.epoch().dispersers());
-        if (lanes.advice() < inTurn.size() && inTurn.get(member % lanes.advice()).equals(identity.self())) {
+        if (lanes.advice() < inTurn.size()
+                && inTurn.get(member % lanes.advice()).equals(identity.self())) {
             return true;
         }
-        Collections.rotate(inTurn, -inTurn.indexOf(identity.epoch().disperserOf(member).orElseThrow()));
+        Collections.rotate(
+                inTurn, -inTurn.indexOf(identity.epoch().disperserOf(member).orElseThrow()));
         int place = inTurn.indexOf(identity.self());
         return place == 1
                 || inTurn.subList(0, place).stream()

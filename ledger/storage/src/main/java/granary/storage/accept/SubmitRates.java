@@ -1,9 +1,8 @@
 package granary.storage.accept;
 
-import granary.protocol.genesis.Epoch;
-import granary.protocol.certificate.BatchHeader;
 import granary.protocol.chain.BlockBudget;
 import granary.protocol.genesis.Capacity;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.limit.TokenBucket;
 import java.util.Map;
 import java.util.TreeMap;

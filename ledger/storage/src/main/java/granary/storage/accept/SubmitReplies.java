@@ -1,6 +1,5 @@
 package granary.storage.accept;
 
-import java.util.function.IntSupplier;
 import granary.protocol.genesis.ClientId;
 import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.ProtocolVersions;
@@ -14,6 +13,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntSupplier;
 
 /** Tells a disperser's clients what it does with their parcels. Refusals leave at once, and the other replies once a tick. */
 final class SubmitReplies {
