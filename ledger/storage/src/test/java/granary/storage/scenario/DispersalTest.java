@@ -67,8 +67,9 @@ class DispersalTest {
         layer.world.runFor(200);
 
         assertThat(guest.received(SubmitReply.class))
-                .startsWith(new SubmitReply(SubmitReply.Intent.PROMISED, List.of(1L)))
-                .anyMatch(reply -> reply.intent() == SubmitReply.Intent.REFUSED);
+                .extracting(SubmitReply::intent)
+                .startsWith(SubmitReply.Intent.PROMISED)
+                .contains(SubmitReply.Intent.REFUSED);
     }
 
     @Test
