@@ -56,3 +56,11 @@ A holder still verifies a block's whole certificate on its loop when it lacks on
 
 The merged scrubber at first did not rest between passes, as the orderers' never had. `PacksTest.theSoundPartsOfDamagedPacksRepairEachOther` then found its damage while the pieces were still in the database, and fetched none.
 The holders' rest of ten seconds came back, for every layer. The shifted timing also exposed [B2990](bugs/B2990-a-holder-asked-itself-for-a-damaged-piece.md), and [a test that passed by luck](replaced-tests.md#a-block-that-became-final-during-a-restart).
+
+## A start on an old ledger
+
+An executor listed all its files of attestations before it started, which is now a background task. The generator writes none, so that gain was not timed.
+
+One run of `scripts/measure-age years` had 30,000 volumes, on four cores of a machine at a load of 45 to 90. It was cut short, and gives no ratio to a young ledger. An orderer was ready after 12 s, and a holder worked after 11 s.
+**An executor worked after 17 s, and was ready only after 78 s.** Its log shows that it spent 61 s on the checkpoint files that it lacked, where a young one spent 2 s. The generator writes none of those, and 234 were due.
+The `CheckpointKeeper` asks its peers for each in turn before the node is ready, and forgets at every restart that nobody has them. A real ledger pays that for every period whose checkpoint no executor has. It is not fixed.
