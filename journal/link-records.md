@@ -57,7 +57,7 @@ A test shows that a socket takes the option. The gain was not confirmed between 
 
 | Attempt | Result |
 |---|---|
-| The loop sleeps 1 or 3 ms before it blocks, so that messages share a wake-up | An orderer's loop took 8.40 and 8.36 ms against 7.83, and a holder's 4.36 and 4.40 against 4.08. Few messages come that close together, and each nap is one more wake-up |
+| The loop sleeps 1 or 3 ms before it blocks, so that messages share a wake-up (`36beff81`) | An orderer's loop took 8.40 and 8.36 ms against 7.83, and a holder's 4.36 and 4.40 against 4.08. Few messages come that close together, and each nap is one more wake-up |
 | The optimising compiler for the allocation of lambdas, which takes 3% of a node | 7.48 ms against 7.83 in one run, and 6.48 against 6.45 in another. The time is a cache miss on the class, whoever makes it |
 | Huge pages for all of a JVM's anonymous memory, without the class cache | 3% of a loop, and no better than with the cache |
 | Fewer keep-alive probes | Not built. Those of 8,000 idle connections take about a tenth of a core, and a slow link needs the first after one second |
