@@ -34,6 +34,7 @@ Nothing was wasteful by structure. The code runs with cold caches and without th
 | A frame of up to 2 KiB skips the count of its fields | 0.9% of an orderer or holder, by the profile |
 | The dial plan looks only at missing links | 1.0 to 1.4 ms a second on each of 104 nodes, by a profile at full size |
 | These four together | An orderer's loop: 7.22 to 6.32 ms, 8.67 to 7.83, and 7.35 to 6.45. A holder's: 3.72 to 3.15. A disperser's: 5.23 to 4.57, and 6.20 to 5.40. **That is 10 to 15% of a loop, and 6 to 11% of a node** |
+| `MemberId` compares itself without method handles | It took 0.8% of all nodes, by the profile. Not timed |
 
 Netty's handler still runs every handshake, so whatever a stranger can send meets the library and the old limits. We own only the loop around `wrap` and `unwrap`, which `TlsRecords` takes over in the round after a peer is proven.
 Our first buffers for the handshake had a fixed 2 KiB. The limit on unproven input then paused a socket just short of a whole record, and `LinkCredentialTest` caught it.
