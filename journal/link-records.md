@@ -34,6 +34,7 @@ Nothing was wasteful by structure. The code runs with cold caches and without th
 | A frame of up to 2 KiB skips the count of its fields | 0.9% of an orderer or holder, by the profile |
 | The dial plan looks only at missing links | 1.0 to 1.4 ms a second on each of 104 nodes, by a profile at full size |
 | These four together | An orderer's loop: 7.22 to 6.32 ms, 8.67 to 7.83, and 7.35 to 6.45. A holder's: 3.72 to 3.15. A disperser's: 5.23 to 4.57, and 6.20 to 5.40. **That is 10 to 15% of a loop, and 6 to 11% of a node** |
+| `MemberId` compares itself without method handles | It took 0.8% of all nodes, by the profile. Not timed |
 
 Netty's handler still runs every handshake, so whatever a stranger can send meets the library and the old limits. We own only the loop around `wrap` and `unwrap`, which `TlsRecords` takes over in the round after a peer is proven.
 Our first buffers for the handshake had a fixed 2 KiB. The limit on unproven input then paused a socket just short of a whole record, and `LinkCredentialTest` caught it.
@@ -57,7 +58,7 @@ A test shows that a socket takes the option. The gain was not confirmed between 
 
 | Attempt | Result |
 |---|---|
-| The loop sleeps 1 or 3 ms before it blocks, so that messages share a wake-up | An orderer's loop took 8.40 and 8.36 ms against 7.83, and a holder's 4.36 and 4.40 against 4.08. Few messages come that close together, and each nap is one more wake-up |
+| The loop sleeps 1 or 3 ms before it blocks, so that messages share a wake-up (`36beff81`) | An orderer's loop took 8.40 and 8.36 ms against 7.83, and a holder's 4.36 and 4.40 against 4.08. Few messages come that close together, and each nap is one more wake-up |
 | The optimising compiler for the allocation of lambdas, which takes 3% of a node | 7.48 ms against 7.83 in one run, and 6.48 against 6.45 in another. The time is a cache miss on the class, whoever makes it |
 | Huge pages for all of a JVM's anonymous memory, without the class cache | 3% of a loop, and no better than with the cache |
 | Fewer keep-alive probes | Not built. Those of 8,000 idle connections take about a tenth of a core, and a slow link needs the first after one second |
