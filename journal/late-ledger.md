@@ -46,3 +46,5 @@ With `sim --load 15000 --links 40:500 --sites 3 --loss 0.1 --duration 8 --weight
 
 A queue beyond the spare's window still moves members to their own lanes, and they stay until it has gone. That is what their reservations are for. Giving the shortcut a window beside the members' own
 would keep them on it, but would about double the queue in front of a light member. It was not built.
+
+The reports were replaced by [promised parcels](promised-parcels.md).

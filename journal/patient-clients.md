@@ -36,3 +36,5 @@ The limit was then cut to 3.5 s, so that a lying disperser alone cannot cause a 
 
 On a crowded machine a paused or lying disperser now makes its members' transfers late, where it cost 700 ms. P19 says so. A second reader noted that the limit is tested only once in each deadline, and that under a genesis whose deadline is over 3.5 s a crowded disperser now drops submissions sooner. Neither was changed.
 The rule should go once a client can tell a late ledger from a failed disperser in some better way.
+
+This rule was replaced by [promised parcels](promised-parcels.md).

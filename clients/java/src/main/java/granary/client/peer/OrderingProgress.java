@@ -20,7 +20,7 @@ public final class OrderingProgress {
     /** Other blocks, and all while the ledger is late, move the reach by this percentage of the time between them. */
     private static final int DOUBTFUL_PERCENT = 50;
 
-    /** While seals have lately lagged by half a deadline, every block moves the reach by only this percentage of that time. Copies would make it later. */
+    /** While seals have lately lagged by a whole deadline, every block moves the reach by only this percentage of that time. Copies would make it later. */
     private static final int OVERLOADED_PERCENT = 25;
 
     /** For how long after a quorum has confirmed that seals lag, one executor's late seals are taken at face value. */
@@ -123,7 +123,7 @@ public final class OrderingProgress {
         if (late && quorumSinceMillis <= nowMillis - 2 * timing.delayMillis()) {
             lagConfirmedMillis = nowMillis;
             overloadConfirmedMillis =
-                    lagMillis > timing.receiptDeadlineMillis() / 2 ? nowMillis : overloadConfirmedMillis;
+                    lagMillis > timing.receiptDeadlineMillis() ? nowMillis : overloadConfirmedMillis;
         }
         return late && isLedgerLate(nowMillis);
     }

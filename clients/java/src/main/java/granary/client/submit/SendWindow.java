@@ -75,7 +75,11 @@ public final class SendWindow {
         narrowedMillis = clock.steadyMillis();
     }
 
-    boolean isFull() {
+    /** Behind a full link, more than the narrowest window would only lengthen the queue that reads wait in too. */
+    boolean isFull(boolean linkFull) {
+        if (linkFull && weight - weightBeside >= narrowest) {
+            return true;
+        }
         turnPeriod();
         long widenedMillis = Math.min(WIDENING_MILLIS, clock.steadyMillis() - narrowedMillis);
         long narrow = narrowest + answeredOnAverage;

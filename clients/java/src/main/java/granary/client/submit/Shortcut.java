@@ -98,9 +98,7 @@ final class Shortcut {
         long nowMillis = host.clock().steadyMillis();
         disperser.unanswered -= answers;
         disperser.heardMillis = nowMillis;
-        if (reply.intent() == Intent.PROMISED) {
-            choice.onAdvice(reply.lanes(), nowMillis);
-        }
+        choice.onAdvice(reply.lanes(), nowMillis);
         choice.onSignOfLife(disperser, nowMillis);
         boolean withdrawn = reply.intent() == Intent.WITHDRAWN;
         for (long number : withdrawn ? List.copyOf(parcels.keySet()) : reply.parcels()) {
@@ -133,7 +131,7 @@ final class Shortcut {
                 && choice.choose(disperser, nowMillis).isPresent()) {
             choice.onSilence(disperser, nowMillis);
             for (Parcel each : launched) {
-                if (disperser.equals(each.disperser) && !each.hedged && !isLikelyDispersed(each)) {
+                if (disperser.equals(each.disperser) && !each.hedged) {
                     each.hedged = true;
                     each.intent = null;
                     moveOn(each);

@@ -178,7 +178,7 @@ public final class TransactionOutbox implements OpenOutcomeQueries<PendingTransa
     public void send() {
         for (Map.Entry<Long, Parcel> next = parcels.ceilingEntry(nextToLaunch);
                 next != null
-                        && !window.isFull()
+                        && !window.isFull(receiptWatcher.isLinkFull())
                         && !(lingering && next.getValue().equals(filling));
                 next = parcels.ceilingEntry(nextToLaunch)) {
             if (mustAwaitRoom()) {

@@ -140,7 +140,7 @@ class SendWindowTest implements Clock {
     private void send(int member) {
         SendWindow window = windows.get(member);
         waitingThousandths[member] += offeredPerSecond[member] * STEP_MILLIS;
-        while (waitingThousandths[member] >= PARCEL * 1000 && !window.isFull()) {
+        while (waitingThousandths[member] >= PARCEL * 1000 && !window.isFull(false)) {
             waitingThousandths[member] -= PARCEL * 1000;
             sentMillis.get(member).add(nowMillis);
             IntStream.range(0, PARCEL).forEach(_ -> window.add(SendWindow.weightOf(TRANSFER)));

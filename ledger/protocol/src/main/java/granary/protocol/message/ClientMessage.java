@@ -63,7 +63,7 @@ public sealed interface ClientMessage extends Message {
             BEST_EFFORT,
             /** It has dropped them, because it has no room, is behind the chain, or has a lane that leaders pass over. */
             REFUSED,
-            /** Leaders have begun to pass over its lane, so all that it has promised is now a best effort. This names no parcels. */
+            /** Its lane has become oversubscribed or passed over, so all that it has promised is now a best effort. This names no parcels. */
             WITHDRAWN
         }
 

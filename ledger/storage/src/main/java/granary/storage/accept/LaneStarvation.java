@@ -12,7 +12,7 @@ import granary.protocol.genesis.NodeId;
  */
 final class LaneStarvation {
     /**
-     * A shared lane that waits is starved once members' own lanes have had this much ordered, beyond as much again in each second. A few
+     * A shared lane that waits is starved once members' own lanes have had this much ordered, beyond a quarter of that in each second. A few
      * members that use their own lanes while execution stands still do not reach that.
      */
     private static final int PASSING_WEIGHT = 4 * BatchHeader.MAX_WEIGHT;
@@ -47,7 +47,7 @@ final class LaneStarvation {
             passedWeight = 0;
         } else if (timeMillis - dueMillis > waitingSinceMillis && !isStarved()) {
             passedWeight =
-                    Math.max(0, passedWeight - Math.min(1000, timeMillis - lastBlockMillis) * passingWeight / 1000);
+                    Math.max(0, passedWeight - Math.min(1000, timeMillis - lastBlockMillis) * passingWeight / 4000);
             passedWeight += block.batches().stream()
                     .filter(batch -> batch.disperser() instanceof MemberId)
                     .mapToInt(BatchHeader::weight)

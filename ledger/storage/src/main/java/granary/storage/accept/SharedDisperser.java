@@ -130,8 +130,11 @@ public final class SharedDisperser implements Disperser.Owner {
         } else if (hasRoomFor(client.member(), nowMillis) && (isWorking() || !replies.areSent())) {
             int weight = weightOf(submit);
             rates.charge(client.member(), weight, nowMillis);
-            boolean promised =
-                    replies.areSent() && submit.parcel() != Submit.UNNUMBERED && !rates.isOversubscribed(nowMillis);
+            boolean oversubscribed = rates.isOversubscribed(nowMillis);
+            if (oversubscribed) {
+                withdrawPromises();
+            }
+            boolean promised = replies.areSent() && submit.parcel() != Submit.UNNUMBERED && !oversubscribed;
             lanes.onSubmit(weight, nowMillis);
             starvation.onSubmit(ledgerMillis());
             replies.add(client, submit.parcel(), promised ? Intent.PROMISED : Intent.BEST_EFFORT);
@@ -206,9 +209,13 @@ public final class SharedDisperser implements Disperser.Owner {
             }
         }
         if (starvation.isStarved() && !wasStarved) {
-            withdrawnMillis = host.clock().steadyMillis();
-            replies.withdrawPromises();
+            withdrawPromises();
         }
+    }
+
+    private void withdrawPromises() {
+        withdrawnMillis = host.clock().steadyMillis();
+        replies.withdrawPromises();
     }
 
     public void onDisconnected(ClientId client) {

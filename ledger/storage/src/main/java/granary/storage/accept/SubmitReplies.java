@@ -61,6 +61,9 @@ final class SubmitReplies {
     }
 
     void withdrawPromises() {
+        if (promised.isEmpty()) {
+            return;
+        }
         sendWaiting();
         promised.forEach(client -> send(new Subject(client, SubmitReply.Intent.WITHDRAWN), List.of()));
         promised.clear();
