@@ -21,7 +21,7 @@ A client with no receipt after 700 ms dispersed the parcel itself, and moved to 
 - A promised parcel is copied once the *reach* (`OrderingProgress`) has passed it, and five executors have been asked for it. The reach trails the seals by 500 ms of ledger time.
 - A disperser withdraws its promises when members' own lanes are ordered and its own is not, or when most of its members exceed their reservations.
 - Leaders give the shared lanes up to half a block before members' batches that have no place, oldest first.
-- Dispersers advise one lane for each 5,500 transfers a second, and a lane with a backlog cuts in every second or fourth tick.
+- Dispersers advise one lane for each 4,000 transfers a second, and a lane with a backlog cuts in every second or fourth tick.
 
 ## Results
 

@@ -109,6 +109,9 @@ final class Shortcut {
             if (reply.intent() == Intent.REFUSED) {
                 choice.onRefusal(disperser, nowMillis);
                 moveOn(parcel);
+                if (parcel.disperser == null) {
+                    choice.onFailure(disperser, parcel.handedMillis, Cause.LACK_OF_ROOM, nowMillis);
+                }
             } else if (parcel.intent != Intent.BEST_EFFORT) {
                 parcel.intent = withdrawn || linkFull ? Intent.BEST_EFFORT : reply.intent();
             }

@@ -10,7 +10,7 @@ import granary.protocol.genesis.Epoch;
  */
 final class LanesNeeded {
     /** One shared disperser is advised for so much weight a second. At half pace its batches are then nearly full. */
-    private static final int WEIGHT_OF_LANE = 5500;
+    private static final int WEIGHT_OF_LANE = 4000;
 
     /** With fewer holders than this a batch costs little, and every member keeps to its own disperser. */
     private static final int LEAST_HOLDERS = 16;

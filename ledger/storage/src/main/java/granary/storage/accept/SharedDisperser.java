@@ -39,6 +39,9 @@ public final class SharedDisperser implements Disperser.Owner {
     /** The transactions of all guests that may wait at a disperser. */
     private static final int MAX_WAITING_BYTES_OF_GUESTS = 16 << 20;
 
+    /** A lane that so many members oversubscribe refuses parcels for two receipt deadlines, so that each member turns to its reservation. */
+    private static final int SWAMPING_MEMBERS = 3;
+
     private final class ClientSubmission implements Submission {
         private final ClientId client;
         private final long parcel;
@@ -97,6 +100,8 @@ public final class SharedDisperser implements Disperser.Owner {
     private final LanesNeeded lanes;
     private final LaneStarvation starvation;
 
+    private long swampedMillis = Long.MIN_VALUE / 2;
+
     /** When the node last took back all its promises. */
     private long withdrawnMillis = Long.MIN_VALUE;
 
@@ -130,9 +135,11 @@ public final class SharedDisperser implements Disperser.Owner {
         } else if (hasRoomFor(client.member(), nowMillis) && (isWorking() || !replies.areSent())) {
             int weight = weightOf(submit);
             rates.charge(client.member(), weight, nowMillis);
-            boolean oversubscribed = rates.isOversubscribed(nowMillis);
+            int oversubscribers = rates.oversubscribers(nowMillis);
+            boolean oversubscribed = oversubscribers > 0;
             if (oversubscribed) {
                 withdrawPromises();
+                swampedMillis = oversubscribers >= SWAMPING_MEMBERS ? nowMillis : swampedMillis;
             }
             boolean promised = replies.areSent() && submit.parcel() != Submit.UNNUMBERED && !oversubscribed;
             lanes.onSubmit(weight, nowMillis);
@@ -152,7 +159,8 @@ public final class SharedDisperser implements Disperser.Owner {
     }
 
     private boolean isWorking() {
-        return readiness.maySign() && !starvation.isStarved();
+        boolean isSwamped = host.clock().steadyMillis() - swampedMillis < 2 * identity.epoch().timing().receiptDeadlineMillis();
+        return readiness.maySign() && !starvation.isStarved() && !isSwamped;
     }
 
     private boolean hasRoomFor(int member, long nowMillis) {

@@ -55,16 +55,16 @@ final class SubmitRates {
         return of(member, nowMillis).lasting.waitMillis(nowMillis) == 0;
     }
 
-    /** Whether most of the lane's users send more than they have reserved, which a few flooders cannot bring about. */
-    boolean isOversubscribed(long nowMillis) {
-        int balance = 0;
+    /** Returns how many members send more than they have reserved, if they are most of the lane's users, and otherwise 0. */
+    int oversubscribers(long nowMillis) {
+        int over = 0;
+        int active = 0;
         long tick = Math.floorDiv(nowMillis, tickMillis);
         for (Rate rate : byMember.values()) {
-            if (rate.tick >= tick - ACTIVE_MILLIS / tickMillis) {
-                balance += rate.ticksOver >= TICKS_OVER && rate.lastTickOver >= tick - 1 ? 1 : -1;
-            }
+            active += rate.tick >= tick - ACTIVE_MILLIS / tickMillis ? 1 : 0;
+            over += rate.ticksOver >= TICKS_OVER && rate.lastTickOver >= tick - 1 ? 1 : 0;
         }
-        return balance > 0;
+        return 2 * over > active ? over : 0;
     }
 
     private Rate of(int member, long nowMillis) {
