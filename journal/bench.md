@@ -35,3 +35,54 @@ saturated (load average 90 to 300). The latencies say nothing of the ledger, but
 2. The benchmark's process grew to 17 GB under the default collector settings. It now has a fixed young generation.
 3. The warm-up allowed 46,000 transfers under way, and buried the cold nodes
    (12,228 of 74,190 answered after 40 s). It now allows about one second of load.
+
+## The files of a run in 0.5.0
+
+| File | |
+|---|---|
+| `transfers.csv` | `id,from,to,amount,due_us,sent_us,saved_us,outcome,height,position`: a row for each row of the load, in its order. `outcome` is `settled`, `refused:REASON`, `expired`, `unknown` or `invalid` (the client would not send it). Only the first two have `saved_us`, `height` and `position`. `sent_us` is taken before signing, and is empty if the run ended first. |
+| `reads.csv` | `member,account,sent_us,done_us,height,balance`. The last three are empty if there was no answer. |
+| `roots.csv` | `node,height,state_root`: what each execution node signed, liars too. It is asked every second, so a wipe loses little. |
+| `balances.csv` | `account,balance`: every account at the end, proven under one sealed root. |
+| `start-balances.csv` | The same at time 0, on a network that was already running or with a side load. |
+| `register.csv`, `start-register.csv` | `record,bench_key`: the register under the same two roots, in the hex of its [layouts](../docs/formats.md), and for each account the key with which the load would sign for it. An account of the load that is no more than its row in the balances is left out. |
+| `trades.csv`, `record-reads.csv`, `feeds.csv`, `statements.csv` | The answers to the side load, or to `--lien-trades`, which fills only the first and writes no `unknown` row beforehand. Each row begins `member,sent_us,done_us,height,time_ms`, the last two of the receipt's block or the seal; bodies, records and entries are in hex. A transaction has an `unknown` row from before it is first sent. `side-load.json` has the members' keys and limits and the ledger time of the starting balances, and `side_load` in the summary counts what happened. |
+| `run.json` | What a checker needs besides: the accounts and their starting balances, the committees' sizes, the height and root of `balances.csv`, and the faults with the nodes that they struck and their real times. A fault held all of its nodes from `struck_us` until `released_us`. |
+| `report.html` | Rate and latency over time with the faults marked, time by stage, CPU and bytes by layer. |
+| `timeline.csv` | Rates, latencies and each layer's peak memory, for each second, or in 900 steps of a longer run. |
+| `logs/` | The nodes' logs, if the network was fresh. |
+
+[The history checker](../docs/bench.md#the-history-checker) judges the record from these files alone. The benchmark adds what they cannot show: that each
+receipt is of the very body that was sent, and that every root a client accepted is the one that honest executors signed.
+
+### summary.json
+
+Percentiles are exact, by nearest rank, and infinity is written `1E+999`. The measured period runs from time 0 to the last outcome. "By layer" means an object with `ordering`,
+`storage`, `execution` and `client`, which is the benchmark's whole process. A killed node's last second is lost from its counts.
+
+| Key | |
+|---|---|
+| `offered`, `saved`, `unanswered` | rows in all, with a receipt, and `unknown`. `outcomes` counts each word |
+| `saved_per_second` | over the load and the time that it took to save the last of it. `saved_per_second_during_load` stops with the load |
+| `p50_ms`, `p90_ms`, `p99_ms`, `p999_ms`, `max_ms` | from due to saved |
+| `worst_p99_ms` | of the worst member in the worst 10 s (0 to 10, 10 to 20 and so on, by due time): `worst_member`, `worst_from_second` |
+| `member_p99_ms` | of each member, over the whole run |
+| `longest_gap_ms` | the longest time without a save while a transfer was waiting. Only an id's first outcome counts as a save |
+| `late_per_million`, `over_5_s` | of a million rows, how many were not saved within 2 s of being due; and how many in all were not within 5 s. `within_reservations` has the same, also by second, for [the drill](../docs/campaign.md#the-drill) |
+| `wait_to_send_p99_ms` | from due until the member took it up |
+| `reads`, `reads_unanswered`, `read_p50_ms`, `read_p99_ms`, `batches_per_second`, `blocks_per_second`, `views_per_second` | |
+| `signatures` | made by the members |
+| `cpu_seconds`, `sent_bytes`, `cores` | by layer, summed over its nodes and across their restarts. |
+| `transaction_bytes` | of the load's transactions that were sent. A retry does not count again, and the side load does not count |
+| `dispersed_bytes` | in the lanes of all storage nodes and members that told no lie in the run, before coding, from time 0 to the end |
+| `disk_bytes` | by layer: the files in the data folders at the end, the warm-up's included. Nodes on other hosts count as 0 |
+| `max_rss_bytes` | by layer: the peak of its largest process, since that process started |
+| `max_node_cores`, `max_node_sent_bytes_per_second` | by layer: its busiest node. `processes` has every node |
+| `cpu_seconds_per_million` | of all processes, for a million saved |
+| `stages` | how often each stage was passed, and its mean time. The waits for a tick are in no stage |
+| `sent_bytes_by_kind`, `counters` | by layer: bytes by message, and how much each of the nodes' own metrics grew. `client.in_own_lane` counts the transactions that members dispersed themselves |
+| `faults`, `not_ready` | the faults as they happened, and the nodes that were dead or had not recovered at the end |
+| `lies` | for each lie, how often it was `told`, and how often honest nodes and clients met it (`caught`) |
+| `load_machines`, `clock_skew_ms` | how many machines played the members, and the measured bound on their clocks' difference |
+| `violations` | their number. `violation_details` lists them, and `balances_checked` says whether the balances could be read |
+| `not_judged` | each check that the record was too incomplete for, and why: no final balances, an unanswered trade, or no roots. `bench` and `check` print these as `NOT JUDGED`. They do not change the exit code |

@@ -101,3 +101,27 @@ either makes it ask all executors. The body's own receipt, if anybody shows one,
 At first `Displaced` was not signed, so files and the TypeScript client went by the receipt alone, which is the first row.
 That was [a wrong answer](bugs/verifiers.md), and it is now signed as an absence is. `RivalBodiesTest` guards the second row, and
 `AnswersTest.liarsCannotMoveAConflictByShowingTheOtherBodysResult` the first.
+
+## What the client does in 0.5.0
+
+Each transfer first takes [the shortcut](../docs/architecture.md#one-transfer). The client has one [**deadline**](../docs/bounded-wait.md#the-bound), normally 700 ms.
+
+| The client sees | It does |
+|---|---|
+| A broken link to its disperser, a refusal, or no reply for 300 ms | Moves to the next shared disperser, and returns once its own works again |
+| No receipt by the deadline | Asks five more executors. If the disperser has promised to keep the transfer and the whole ledger is late, it waits |
+| A ledger that has gone on without the transfer, or no promise by the deadline | Disperses the transfer itself in the member's **own lane**, and avoids that disperser for 30 s |
+| Two dispersers that fail in a row | Uses only its own lane for 30 s, or for less if the ledger was overloaded or the own lane is no quicker |
+| An own lane that saves nothing | Gives the shortcut a **trial** every 10 s |
+| A batch of its own that is a deadline old | Offers the pieces again, and sends each to a holder that asks |
+| A seal past the expiry of its last copy | Disperses one more copy |
+| A seal past the end of an id's window | Only asks what became of it, which holds up no other transfer |
+| No new seal for 2.5 s | Cuts no batch until one comes, since it dates its batches by the seals |
+| A false proof or absence | Bans that node for 10 s |
+
+So a failed disperser or executor costs a transfer one deadline, and executors that keep hiding results can add half a second. The own lane needs the member's key, and sends three times the transfers' bytes.
+Two processes of one member can use it at full pace, and n processes each cut a batch about every n ticks.
+
+The client limits the transfers in flight to two seconds of the member's reservation, plus as many as were saved during the last
+deadline, and never to more than a block's weight. [Overload](../docs/bounded-wait.md#overload) narrows that. The rest wait in the client until their timeouts. That queue has no limit, so the application
+must bound how many transfers it submits at once.

@@ -48,3 +48,10 @@ and a 40-line `dom.js` builds them from text nodes. That also let the policy for
 `granary.gateway.watch` does the watching. The pages are plain ES modules in [the gateway's resources](../clients/gateway/src/main/resources/granary/gateway/console), with no build step.
 They use only the TypeScript client's bundle and the Inter typeface (SIL Open Font License). The Content-Security-Policy allows only the gateway's own files, and no string as markup.
 `scripts/photograph-console` retakes the pictures.
+
+## What the console costs
+
+## What it costs
+
+The gateway watches only from the console's first request until 45 s after its last. However many are looking, it asks for every node's status every 2 s, each new seal,
+and each second the new blocks, one batch and new evidence. A journey rebuilds at most 16 MiB of batches. Blocks older than the last 256 show no count of transactions.

@@ -158,3 +158,31 @@ After [B326](bugs/B326-ready-is-late-beside-strangers.md) the script gained five
 The gateway lived, with one full collection. All 2,501 payments agreed with the balance, and every probe was answered within 5 s.
 **The run failed,** because one probe got 503. That answer was true: the gateway's log shows that no probe had a proof for 5 s. It was still at work on the statements of the flood before, which took up to 50 s though their callers had gone.
 So several tokens that ask for the longest statements can make a starved gateway unready for a moment. The run was not repeated, and nothing shows whether a gateway with processors of its own would do the same.
+
+## The limits in 0.5.0
+
+| Kind of request | At once | For one caller alone | Largest body |
+|---|---|---|---|
+| Bulks with a short `Content-Length`; others | 384; 12 | 256; 8 | 64 KiB; 4 MiB |
+| Payment files | 8 | 6 | 160 MiB |
+| Transfers and operations | 3,072 | 2,048 | 64 KiB |
+| Operations with a longer `Content-Length`, as a large clearing has | 24 | 16 | 256 KiB |
+| Signing for a route | 96 | 64 | 2 MiB |
+| Signing or cancelling a draft | 24 | 16 | 1 MiB and the handovers |
+| Drafts, and apart their sending; signed transactions | 48; 1,536 | 32; 1,024 | 1 MiB and the handovers; 72 KiB |
+| Reads | 768 | 512 | |
+| Pages and lists; streams; statements and payees' receipts; the console | 48; 96; 6; 96 | 32; 64; 4; 64 | |
+
+A caller may start another request of a kind only while it has fewer in progress than twice the number of free slots, so no one caller can use them up. Otherwise the request waits in its caller's own queue,
+for up to half its `wait`. It gets 429 then, or once that queue has stood still for a second while the caller has any in progress, and may be sent again as it is. All callers without a token count as one.
+
+| Also shared | Limit |
+|---|---|
+| Memory | 512 MiB for all requests, each charged [the most that it can take](../clients/gateway/src/main/java/granary/gateway/http/MemoryCosts.java). One caller can have two or three of the largest in progress. A bulk that finds none queues likewise, and a stream falls behind |
+| Look-ups of outcomes, and signed transactions | 8,192. One that ends without an outcome keeps its place until the id's window closes |
+| Waiting for a route's owner | Half of a kind's slots, shared among the owners and then their callers |
+| The end of the disk | Below 2 GiB free, a caller that has had more stored since the start than is left gets `over-quota`. A file system that tells no size has no such reserve |
+| Routes' payments that do not run | 960 KiB of log for each token in five minutes, or about 3,000 single payments, and then `over-quota`. Payments that run earn their lines back twice, up to 4 MiB |
+| Queues | 3,072 requests, shared as slots are |
+| Connections | 8,192. For a new one, the token or address with the most idle ones loses its oldest |
+| Requests with no valid token | 200 a second, with 1,024 waiting and 16 on each connection. Probes, preflights and open reading are exempt |

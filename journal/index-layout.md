@@ -107,3 +107,34 @@ during a replay and during a refill, with liars among the peers, and have a read
   124 bytes. No run was long enough to see a sweep. Checkpoints in files of their own would end that.
 - **A liar that alone has the entries can slow the mending,** to one stretch of 256 blocks in each wait of its peer, since that still counts as progress.
 - The longest run made 5.9 million transfers, and every index fitted in the page cache. Nothing here ran at 31/60/13.
+
+## Indexers and their holes in 0.5.0
+
+An **indexer** is an executor that keeps the index from which these answers come.
+With `index = "keep"` in its `node.toml`, it indexes each block that it runs, and [gets the rest by itself](../docs/statements.md#holes). The default is `"off"`.
+
+Have at least f + 1 indexers, so that one is honest: 5 of 13. `node create` and `up` choose every third executor, or all four
+of a small network. On a local network, change it with
+`./granary node start execution:1 --index keep`.
+
+Clients ask executors in turn, and pass over one that has no index, lies, or takes more than 0.6 s. With no indexer that has the entries, the call times out.
+Readers cannot hold up blocks, but an indexer whose disk is too slow for the index falls behind. A full page costs an indexer 12 ms for a feed, and 30 to 50 ms for a statement.
+A statement also scans about 26 MB for each year that its account lay idle before the period.
+
+**The index costs about 125 bytes of disk for each transfer**, for good, and a tenth of the executor's processor time. `scripts/measure-index` repeats [the measurements](index-layout.md).
+
+### Holes
+
+An indexer that took a snapshot, lost its disk, or opted in late lacks the entries of the blocks that it did not index. A crash
+leaves no hole. It goes on signing, and serves what it has. Meanwhile it fetches the
+missing entries from other indexers, newest first, and checks them against each block's record. It regains about 70,000 transfers a second from one peer. It shows as `ready`, and
+`index.missing_blocks` counts what it lacks. **Wait until that is 0 before you replace the next indexer's disk.**
+
+**If no indexer has the entries, one rebuilds them**, since storage has every batch. It replays history on a second
+ledger, and checks each block against its record. The replay yields to current blocks, so the node never counts as faulty.
+The others then fetch from it. Any executor recovers older results that no peer serves in the same way, and is `refilling` meanwhile.
+
+- Executor 0 begins once its peers are 45 s slower than a replay would be. Each later executor waits one turn longer, of 15 s to 20 minutes, so a short replay runs on one indexer only.
+- A replay runs from the nearest [checkpoint](../docs/operations.md#closed-history) to the end of the hole, at 50,000 to 100,000 transfers a second: 20 to 40 minutes for each day of 120 million.
+  A restart begins it again, but keeps the entries that it had rebuilt.
+- Feeds and statements that need the hole wait meanwhile.

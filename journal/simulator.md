@@ -172,3 +172,45 @@ same number. With those added, seeds 2 and 1 catch them. Only their own tests ca
 **A limit that storms meet.** In 36 of those 1,500 a feed could not be finished, because every sound executor's index had a hole.
 Storms force snapshots and wipe all executors far more often than life does. No answer was wrong, but such a feed stays stuck
 until an operator has an executor [rebuild its index](../docs/statements.md).
+
+## A chaos run and its checkers in 0.5.0
+
+1. **Setup.** The seed picks a size (4/4/4; up to 10/13/8 for one in eight; 31/60/13 for one in 200), the executors'
+   tuning, the load, and a few kinds of fault. The id window is 8 s and a batch lives 4 s.
+2. **The fault phase** checks safety for 10 to 18 simulated seconds, and sometimes four times that. Five members use every operation, earn every
+   refusal, retry, read, and follow their feeds. No progress is required. In odd seeds from 201, members also enact up to four charters, which change nodes, members
+   and the capacity. A leaver's disk is deleted once it says `retired`.
+3. **The recovery phase** checks liveness. Each layer keeps as many faulty nodes as it can tolerate. The other faults end, and in a third of the runs
+   all nodes then lose power. Within a simulated minute each, every transaction must get a proven outcome, every sound node must become ready,
+   a new transfer must be saved, and each feed must reach its end.
+4. **The fork phase** ends one run in three. A `ForkingOrdering` takes every orderer's seat, and finalizes up to four branches.
+   As many executors as the layer tolerates support every branch or lose their logs. The ledger may halt. Other runs end in a recovery, whose backups are then restored.
+
+| Any number of nodes may suffer | Only as many as the layer can tolerate |
+|---|---|
+| crashes that lose or tear unsynced writes, also right after a vote and during recovery | an empty disk, also right after a vote, and every disk of a layer in turn |
+| loss of power everywhere; a full disk | an older copy of the disk; bit rot |
+| pauses, slow disks and workers, clocks wrong by seconds | twins: two processes with one key; a leader that skips its parent |
+| partitions, both ways and one way; links that flicker | mutated, replayed and misdirected messages |
+| loss, repeats and delay, of all messages or of one kind | the named [Byzantine behaviours](../docs/liars.md), in collusion |
+| restarted clients; executors starved into taking snapshots, or all wiped, at once or in haste | a clock wrong by up to an hour (one node a layer) |
+
+A node that lost its disk or was rolled back counts as faulty until it says `verified`.
+
+### The checkers
+
+The checkers watch each step of every scenario and chaos run. They see only messages, disks and clients' answers. `CheckersTest` makes most of them fail on purpose.
+
+| Checker | Insists that |
+|---|---|
+| `OneChain`, `NoticedForks` | one block is final at each height. If ordering forks, honest executors attest one branch, and raise the alarm if they echo two |
+| `HonestVotes` | a vote is synced before it leaves, and never conflicts, across crashes and wipes |
+| `OrderedCertificates`, `NoDataToOrderers` | only valid certificates are ordered, once each, and no orderer is sent a transaction |
+| `PackedHistory` | honest holders' packs alone give every closed block and batch |
+| `KeptPieces` | every ordered batch can be rebuilt from what honest nodes have synced |
+| `HonestRoots`, `RightAnswers`, `RightReads` | every root, receipt, expiry, read, feed and statement agrees with `ReferenceExecution`, and no read goes back |
+| `FairBlame` | no honest node is blamed, and kept evidence is true |
+| `TruthfulReadiness`, `TruthfulCompletion` | a node that says it is ready or complete has all that it should |
+
+`ReferenceExecution` is a second, naive implementation, written from [the rules](../docs/ledger.md) and not from the executors' code. It replays the final blocks, forgets nothing,
+hashes the state for itself, and checks that each asset adds up to what was issued.
