@@ -155,6 +155,11 @@ final class Incarnation implements Executor, Clock, Workers {
     }
 
     @Override
+    public <T> void runBriefly(Supplier<T> task, Consumer<T> done) {
+        execute(() -> done.accept(task.get()));
+    }
+
+    @Override
     public <T> void runInBackground(Supplier<T> task, Consumer<T> done) {
         hand(pools.background(), task, done);
     }

@@ -176,17 +176,21 @@ final class Voter {
         if (!viewState.waitExplained
                 && !voteSigner.hasCast(Choice.NOTARIZE, viewState.view)
                 && schedule.isIdle(known)
-                && !allKnowWhatIsOrdered()) {
+                && !allKnowWhatIsOrdered(viewState.view)) {
             viewState.waitExplained = true;
             broadcaster.showHighestCertificates();
         }
     }
 
-    /** The last votes for the head may still be on their way, but an empty head adds nothing to its parent. */
-    private boolean allKnowWhatIsOrdered() {
+    /**
+     * The last votes for the head may still be on their way, but an empty head adds nothing to its parent. The votes of the
+     * view just before may have come to the collectors alone.
+     */
+    private boolean allKnowWhatIsOrdered(long view) {
         BlockHeader head = tree.chain().head();
         List<Block> last = tree.chain().recent().above(head.height() - 1);
-        return failureDetector.isFinalForAll(head.view())
+        boolean wereSentToAll = head.view() == 0 || head.view() < view - 1 || !collected.isActive();
+        return (wereSentToAll && failureDetector.isFinalForAll(head.view()))
                 || (last.stream().anyMatch(Block::isEmpty) && failureDetector.isFinalForAll(head.parentView()));
     }
 

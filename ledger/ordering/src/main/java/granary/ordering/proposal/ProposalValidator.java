@@ -34,6 +34,9 @@ public final class ProposalValidator {
     /** The largest opening block. One with 255 members and 255 nodes in each layer takes a third of this. */
     static final int MAX_OPENING_BYTES = 256 << 10;
 
+    /** A block of up to this size has at most about a hundred signatures, which are checked without waking a worker. */
+    private static final int MAX_BRIEF_BYTES = 8 << 10;
+
     private final Verifier verifier;
     private final Host host;
 
@@ -139,7 +142,8 @@ public final class ProposalValidator {
                                 reject(viewState, Fault.UNCERTIFIED);
                             }
                             changed.run();
-                        }));
+                        },
+                        block.bytes() <= MAX_BRIEF_BYTES));
     }
 
     /**

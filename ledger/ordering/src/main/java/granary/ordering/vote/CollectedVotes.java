@@ -95,11 +95,9 @@ public final class CollectedVotes {
                 && isCollectable(viewState);
     }
 
-    /** An idle leader must know whether all have the last finalization, so the votes for an empty block go to all. */
     private boolean isCollectable(ViewState viewState) {
         return isActive()
                 && viewState.proposal instanceof Proposal(Block block, var _)
-                && !block.isEmpty()
                 && block.header().parentView() == viewState.view - 1
                 && prefersFewMessages(viewState.view);
     }

@@ -30,8 +30,17 @@ public final class SignatureCheckQueue {
     /** The subjects being checked, each with the queues that wait for it. */
     private final Map<Object, List<Queue<Check<?>>>> running = new HashMap<>();
 
-    /** One check, whose {@code needed} is asked again when the check's turn comes. */
-    public record Check<T>(Object subject, BooleanSupplier needed, Supplier<T> task, Consumer<T> done) {}
+    /**
+     * One check, whose {@code needed} is asked again when the check's turn comes.
+     *
+     * @param isBrief whether it is small, and its sender can cause only a few like it in a view
+     */
+    public record Check<T>(
+            Object subject, BooleanSupplier needed, Supplier<T> task, Consumer<T> done, boolean isBrief) {
+        public Check(Object subject, BooleanSupplier needed, Supplier<T> task, Consumer<T> done) {
+            this(subject, needed, task, done, false);
+        }
+    }
 
     public SignatureCheckQueue(Workers workers) {
         this.workers = workers;
@@ -65,12 +74,17 @@ public final class SignatureCheckQueue {
     private <T> void run(Check<T> check, Queue<Check<?>> queue) {
         var waiting = new ArrayList<Queue<Check<?>>>();
         running.put(check.subject(), waiting);
-        workers.run(check.task(), result -> {
+        Consumer<T> done = result -> {
             check.done().accept(result);
             running.remove(check.subject());
             queue.remove();
             waiting.add(queue);
             waiting.forEach(this::advance);
-        });
+        };
+        if (check.isBrief()) {
+            workers.runBriefly(check.task(), done);
+        } else {
+            workers.run(check.task(), done);
+        }
     }
 }

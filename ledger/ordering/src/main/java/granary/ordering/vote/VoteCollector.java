@@ -39,6 +39,9 @@ public final class VoteCollector {
      */
     private static final long EQUIVOCATOR_VIEWS = 2048;
 
+    /** So many certificates in each view are checked without waking a worker. A collector sends two. */
+    private static final int MAX_BRIEF_CHECKS = 2;
+
     private final NodeId self;
     private final Verifier verifier;
     private final Host host;
@@ -50,6 +53,7 @@ public final class VoteCollector {
     private final NavigableMap<Long, Ballots> byView = new TreeMap<>();
     private final Map<NodeId, Long> equivocatorUntilView = new HashMap<>();
     private final KnownForgers forgers = new KnownForgers();
+    private long briefChecks;
 
     private static final class Ballots {
         final Map<Integer, List<Signed<Vote>>> byVoter = new HashMap<>();
@@ -111,6 +115,7 @@ public final class VoteCollector {
             host.monitor().blame(sender, Fault.UNKNOWN_SIGNER);
             return;
         }
+        boolean isBrief = certificates.lacks(certificate.vote()) && briefChecks++ < MAX_BRIEF_CHECKS;
         checks.submit(
                 sender,
                 new SignatureCheckQueue.Check<>(
@@ -126,7 +131,8 @@ public final class VoteCollector {
                                 case Rejected<VoteCertificate>(Fault fault) ->
                                     host.monitor().blame(sender, fault);
                             }
-                        }));
+                        },
+                        isBrief));
     }
 
     /** Checks a vote that came by any route for equivocation. A node leaves it to its peers to accuse it. */
@@ -172,6 +178,7 @@ public final class VoteCollector {
     }
 
     public void prune() {
+        briefChecks = 0;
         byView.headMap(certificates.currentView() - ActiveViews.WINDOW_VIEWS).clear();
     }
 
@@ -190,7 +197,7 @@ public final class VoteCollector {
         count.unchecked.subList(0, needed).clear();
         count.checking = true;
         long startMillis = host.clock().steadyMillis();
-        host.workers().run(() -> verifier.ordering().votes(votes, forgers), verdicts -> {
+        host.workers().runBriefly(() -> verifier.ordering().votes(votes, forgers), verdicts -> {
             probe.onVotesChecked(host.clock().steadyMillis() - startMillis);
             count.checking = false;
             for (int i = 0; i < votes.size(); i++) {

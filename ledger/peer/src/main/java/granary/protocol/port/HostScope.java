@@ -87,6 +87,11 @@ public final class HostScope {
         }
 
         @Override
+        public <T> void runBriefly(Supplier<T> task, Consumer<T> done) {
+            outer.workers().runBriefly(task, result -> ifOpen(() -> done.accept(result)));
+        }
+
+        @Override
         public Parallel parallel() {
             return outer.workers().parallel();
         }

@@ -13,6 +13,14 @@ public interface Workers {
     <T> void run(Supplier<T> task, Consumer<T> done);
 
     /**
+     * Runs work of about a millisecond, which peers cannot repeat at will. It may run on the machine's own thread, because
+     * waking a worker and then that thread again would take longer.
+     */
+    default <T> void runBriefly(Supplier<T> task, Consumer<T> done) {
+        run(task, done);
+    }
+
+    /**
      * Runs background work, such as repair, scrubbing and serving state sync. It has its own queue, so it cannot delay
      * transfers.
      */
