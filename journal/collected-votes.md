@@ -31,6 +31,8 @@ Real processes, at 31/15/4 on four cores with AVX-512, a tick of 250 ms and 150 
 | Votes to all | 15.3 | 10.9 | 2.6 | 1.5 |
 | Collected | **11.1** | 6.7 | 2.6 | 1.4 |
 
+Checking votes, certificates and blocks of up to 8 kB on the loop, and not on a worker, then saved 6% more: 10.3 and 9.6 ms against 10.9 and 10.3, side by side in one network.
+
 A view takes under 300 messages among orderers, where it took 1,890.
 
 ## The rivals
@@ -50,5 +52,8 @@ These are single simulated runs at 31/60/13 and 15,000 a second. The cores are t
 - **Sending those votes only to the orderers that executors follow** was rejected on paper. Thirteen executors with four sources each follow nearly all of them.
 
 ## What it costs
+
+At full size with only AVX2, the first version collected about 55% of the votes beside six lying members, and 15% while every node restarted. It did not collect for empty blocks, and one view in six timed out.
+Every view after a dead leader's still has its votes sent to all.
 
 Liars can bring back the old number of messages. A peer holds fewer of a node's latest votes, so after a whole machine is rolled back, only two leaders may be able to show it its very last vote.

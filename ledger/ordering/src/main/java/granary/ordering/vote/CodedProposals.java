@@ -89,13 +89,13 @@ public final class CodedProposals {
         views.near(piece.view())
                 .filter(viewState -> !viewState.leader.equals(self))
                 .ifPresent(viewState -> {
-                    boolean isOwn = piece.piece().index() == self.index();
+                    boolean isOwn = piece.orderer() == self.index();
                     if (isOwn
                             ? viewState.relayedPiece != null || !sender.equals(viewState.leader)
                             : viewState.proposal != null) {
                         return;
                     }
-                    if (!isActive || !(isOwn || piece.piece().index() == sender.index()) || !code.isWellFormed(piece)) {
+                    if (!isActive || !(isOwn || piece.orderer() == sender.index()) || !code.isWellFormed(piece)) {
                         host.monitor().blame(sender, Fault.BAD_PIECE);
                         return;
                     }

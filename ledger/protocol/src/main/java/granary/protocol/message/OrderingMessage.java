@@ -58,6 +58,11 @@ public sealed interface OrderingMessage extends Message {
         public ProposalPiece {
             MalformedException.require(view > 0 && length > 0, "a piece is of no proposal");
         }
+
+        /** Returns the index of the orderer whose piece this is. */
+        public int orderer() {
+            return piece.index();
+        }
     }
 
     /** The sender's own vote. Another node's vote is never counted, and is passed on only to expose an equivocation. */
