@@ -15,7 +15,12 @@ final class TaggedSha256 {
     /** A short input is joined to its tag here, since the JDK takes an eighth longer for two updates than for one. */
     private final byte[] joined = new byte[512];
 
-    private @Nullable Sha256Group group;
+    private final byte[] pair = new byte[2 * Hash.BYTES];
+
+    /** A single input may be hashed while a row is being filled, so each has a group. */
+    private final @Nullable Sha256Group alone = Sha256Core.IS_OPEN ? new Sha256Group() : null;
+
+    private final @Nullable Sha256Group group = Sha256Core.IS_OPEN ? new Sha256Group() : null;
 
     static TaggedSha256 ofThread() {
         return OF_THREAD.get();
@@ -26,8 +31,6 @@ final class TaggedSha256 {
     Sha256Group emptyGroup() {
         if (group != null) {
             group.clear();
-        } else if (Sha256Core.IS_OPEN) {
-            group = new Sha256Group();
         }
         return group;
     }
@@ -46,15 +49,18 @@ final class TaggedSha256 {
     }
 
     Hash hash(byte tag, Hash left, Hash right) {
-        joined[0] = tag;
-        left.copyTo(joined, 1);
-        right.copyTo(joined, 1 + Hash.BYTES);
-        digest.update(joined, 0, 1 + 2 * Hash.BYTES);
-        endInto(joined, 0);
-        return Hash.at(joined, 0);
+        left.copyTo(pair, 0);
+        right.copyTo(pair, Hash.BYTES);
+        return hash(tag, pair, 0, pair.length);
     }
 
     void hashInto(byte tag, byte[] source, int offset, int length, byte[] target, int targetOffset) {
+        if (length < joined.length && alone != null) {
+            alone.clear();
+            alone.add(tag, source, offset, length);
+            alone.hash(target, targetOffset);
+            return;
+        }
         if (length < joined.length) {
             joined[0] = tag;
             System.arraycopy(source, offset, joined, 1, length);

@@ -2,6 +2,7 @@ package granary.protocol.crypto;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.security.MessageDigest;
 import java.util.SplittableRandom;
 import java.util.function.IntSupplier;
 import org.junit.jupiter.api.Test;
@@ -55,7 +56,11 @@ class Sha256GroupTest {
             int offset = random.nextInt(3);
             var source = new byte[offset + lengths.getAsInt()];
             random.nextBytes(source);
-            domain.hash(source, offset, source.length - offset).copyTo(expected, 1 + i * Hash.BYTES);
+            MessageDigest jdk = domain.begin();
+            jdk.update(source, offset, source.length - offset);
+            System.arraycopy(jdk.digest(), 0, expected, 1 + i * Hash.BYTES, Hash.BYTES);
+            assertThat(domain.hash(source, offset, source.length - offset))
+                    .isEqualTo(Hash.at(expected, 1 + i * Hash.BYTES));
             row.add(source, offset, source.length - offset);
         }
 
