@@ -1,33 +1,23 @@
 package granary.protocol.register;
 
-import static java.util.stream.Collectors.groupingBy;
-import static java.util.stream.Collectors.toCollection;
-
 import granary.protocol.codec.Bytes;
 import granary.protocol.codec.LayoutReader;
 import granary.protocol.codec.LayoutWriter;
 import granary.protocol.codec.MalformedException;
-import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.HashDomain;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.OpeningAccountsDigest;
-import granary.protocol.transaction.AccountStatus;
 import granary.protocol.transaction.AssetId;
 import granary.protocol.transaction.Keyring;
 import granary.protocol.transaction.Operation;
 import granary.protocol.transaction.Operation.DefineAsset;
 import granary.protocol.transaction.Origins;
-import java.math.BigInteger;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -84,61 +74,11 @@ public record OpeningAccounts(Bytes packed) {
      * @throws MalformedException if no transactions could have led to this state
      */
     public void forEachRecord(Genesis genesis, Consumer<RegisterRecord> action) {
-        List<DefineAsset> assets = assets();
-        var books = new MemberBook[genesis.members().size()];
-        Arrays.setAll(books, MemberBook::empty);
-        var issued = new HashMap<AssetId, BigInteger>();
-        Set<Long> unseenIssuers = assets.stream().map(DefineAsset::issuer).collect(toCollection(HashSet::new));
-        long previous = -1;
-        for (Opening account : (Iterable<Opening>) stream()::iterator) {
-            long number = account.number();
-            MalformedException.require(number > previous, "the founding accounts' numbers do not rise");
-            previous = number;
-            int member = genesis.memberOf(number);
-            books[member] = books[member].withAccount(number);
-            issued.merge(account.asset(), BigInteger.valueOf(account.balance()), BigInteger::add);
-            action.accept(new Account(
-                    number,
-                    member,
-                    account.asset(),
-                    AccountStatus.OPEN,
-                    unseenIssuers.remove(number),
-                    account.keys(),
-                    account.balance(),
-                    0,
-                    Hash.ZERO));
-        }
-        for (DefineAsset asset : assets) {
-            MalformedException.require(
-                    !unseenIssuers.contains(asset.issuer())
-                            && genesis.memberOf(asset.issuer()) == asset.asset().member(),
-                    "the issuer of " + asset.asset() + " is not a founding account of that member");
-            MalformedException.require(
-                    asset.version() <= genesis.version(), "an issuer has no powers in that version of the protocol");
-            action.accept(Asset.definedBy(asset).withIssued(issued.getOrDefault(asset.asset(), BigInteger.ZERO)));
-        }
-        for (MemberBook book : books) {
-            MalformedException.require(
-                    book.accounts()
-                            <= genesis.capacity().limitsOf(book.member()).accounts(),
-                    "member " + book.member() + " has more founding accounts than its capacity");
-            action.accept(book);
-        }
-        MalformedException.require(
-                Stream.of(books).mapToLong(MemberBook::accounts).sum()
-                        == genesis.accounts().count(),
-                "genesis miscounts the founding accounts");
-        assets.stream()
-                .map(DefineAsset::asset)
-                .collect(groupingBy(AssetId::member, TreeMap::new, Collectors.toList()))
-                .forEach((member, own) -> {
-                    MalformedException.require(
-                            own.size() <= Catalogue.MAX_ASSETS, "member " + member + " has too many assets");
-                    action.accept(new Catalogue(member, own));
-                });
+        var records = new OpeningRecords(genesis, this);
+        IntStream.range(0, records.size()).mapToObj(records::get).forEach(action);
     }
 
-    private static List<DefineAsset> readAssets(LayoutReader in) {
+    static List<DefineAsset> readAssets(LayoutReader in) {
         var assets = new ArrayList<DefineAsset>();
         for (int left = in.u16(); left > 0; left--) {
             if (!(Operation.read(in) instanceof DefineAsset asset)) {
@@ -152,11 +92,15 @@ public record OpeningAccounts(Bytes packed) {
         return assets;
     }
 
-    private static Opening readAccount(LayoutReader in, List<DefineAsset> assets) {
-        long number = in.i64();
+    static Opening readAccount(LayoutReader in, List<DefineAsset> assets) {
+        return new Opening(in.i64(), assets.get(readPlace(in, assets)).asset(), Keyring.read(in), in.i64());
+    }
+
+    /** Reads which of the assets an account is in. */
+    static int readPlace(LayoutReader in, List<DefineAsset> assets) {
         int place = in.u16();
         MalformedException.require(place < assets.size(), "a founding account is in no founding asset");
-        return new Opening(number, assets.get(place).asset(), Keyring.read(in), in.i64());
+        return place;
     }
 
     private static RecordKey keyOf(DefineAsset asset) {

@@ -28,6 +28,12 @@ public record Keyring(int threshold, List<PublicKey> keys) implements Encodable 
         return new Keyring(in.u8(), in.each(in.u8(), PublicKey::read));
     }
 
+    /** Passes over what {@link #read} would take, and does not check it. */
+    public static void skip(LayoutReader in) {
+        in.u8();
+        in.skip(in.u8() * PublicKey.BYTES);
+    }
+
     public boolean isSatisfiedBy(List<PublicKey> signers) {
         int found = 0;
         for (PublicKey key : keys) {

@@ -59,20 +59,20 @@ public final class LeafStore {
         growths.forEach(growth -> heapBytes += growth);
     }
 
-    /** Writes leaves into empty slots, from the start of a group on. */
-    void fill(int first, int count, IntFunction<RegisterLeaf> leaf, Parallel parallel) {
-        reserve(first + count);
+    /** Writes the first so many leaves of an empty store. */
+    void fill(int count, IntFunction<RegisterLeaf> leaf, Parallel parallel) {
+        reserve(count);
         int perPart = 32 * GROUP_SIZE;
         parallel.forEach(Math.ceilDiv(count, perPart), part -> {
             int bytes = HEADER_BYTES;
             for (int from = part * perPart; from < Math.min(count, (part + 1) * perPart); from += GROUP_SIZE) {
                 byte[] group = encodeGroup(leaf, from, count, bytes);
-                groups[(first + from) / GROUP_SIZE] = group;
+                groups[from / GROUP_SIZE] = group;
                 bytes = group.length;
             }
         });
         for (int from = 0; from < count; from += GROUP_SIZE) {
-            heapBytes += groupOf(first + from).length;
+            heapBytes += groupOf(from).length;
         }
     }
 

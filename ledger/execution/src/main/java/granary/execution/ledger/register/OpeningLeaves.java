@@ -3,55 +3,18 @@ package granary.execution.ledger.register;
 import granary.protocol.genesis.Epoch;
 import granary.protocol.port.Parallel;
 import granary.protocol.register.OpeningAccounts;
-import granary.protocol.register.RecordKey;
+import granary.protocol.register.OpeningRecords;
 import granary.protocol.register.RegisterLeaf;
-import granary.protocol.register.RegisterRecord;
-import java.util.ArrayList;
-import java.util.List;
 
-/** Makes the leaves of height 0, which lie in the order of their keys. One core reads the records, and all encode them. */
+/** Makes the leaves of height 0, which lie in the order of their keys. The last names the first as its next. */
 public final class OpeningLeaves {
-    private static final int ENCODED_AT_ONCE = 1 << 15;
-
-    private final LeafStore leaves = new LeafStore();
-    private final List<RegisterRecord> waiting = new ArrayList<>();
-    private final Parallel parallel;
-    private int size;
-
-    private OpeningLeaves(Parallel parallel) {
-        this.parallel = parallel;
-    }
+    private OpeningLeaves() {}
 
     public static LeafStore of(Epoch epoch, OpeningAccounts opening, Parallel parallel) {
-        var loader = new OpeningLeaves(parallel);
-        opening.forEachRecord(epoch.genesis(), loader::add);
-        loader.encodeBefore(loader.lowestKey());
-        return loader.leaves;
-    }
-
-    private void add(RegisterRecord record) {
-        if (waiting.size() == ENCODED_AT_ONCE) {
-            encodeBefore(record.key());
-        }
-        waiting.add(record);
-    }
-
-    private RecordKey lowestKey() {
-        return (size == 0
-                        ? waiting.getFirst()
-                        : RegisterLeaf.read(leaves.reader(0)).record())
-                .key();
-    }
-
-    private void encodeBefore(RecordKey following) {
-        int count = waiting.size();
-        leaves.fill(
-                size,
-                count,
-                item -> new RegisterLeaf(
-                        item + 1 < count ? waiting.get(item + 1).key() : following, waiting.get(item)),
-                parallel);
-        size += count;
-        waiting.clear();
+        var records = new OpeningRecords(epoch.genesis(), opening);
+        int size = records.size();
+        var leaves = new LeafStore();
+        leaves.fill(size, slot -> new RegisterLeaf(records.key((slot + 1) % size), records.get(slot)), parallel);
+        return leaves;
     }
 }
