@@ -13,6 +13,7 @@ import granary.ordering.proposal.ProposalValidator;
 import granary.ordering.sync.BackfillClient;
 import granary.ordering.sync.BackfillServer;
 import granary.ordering.sync.BlockSync;
+import granary.ordering.sync.MissingAncestry;
 import granary.ordering.sync.NotarizationAnnouncer;
 import granary.ordering.sync.ParentRelay;
 import granary.ordering.view.ActiveViews;
@@ -20,6 +21,7 @@ import granary.ordering.view.DeadlineTimer;
 import granary.ordering.view.DelayProbe;
 import granary.ordering.view.ViewDeadline;
 import granary.ordering.view.ViewState;
+import granary.ordering.vote.CodedProposals;
 import granary.ordering.vote.CollectedVotes;
 import granary.ordering.vote.LatestVotes;
 import granary.ordering.vote.RollbackCheck;
@@ -50,6 +52,7 @@ import granary.protocol.message.OrderingMessage.Echo;
 import granary.protocol.message.OrderingMessage.EchoRequest;
 import granary.protocol.message.OrderingMessage.History;
 import granary.protocol.message.OrderingMessage.HistoryRequest;
+import granary.protocol.message.OrderingMessage.ProposalPiece;
 import granary.protocol.message.OrderingMessage.Proposed;
 import granary.protocol.message.OrderingMessage.StartAnswer;
 import granary.protocol.message.OrderingMessage.StartRequest;
@@ -59,7 +62,6 @@ import granary.protocol.port.NodeIdentity;
 import granary.protocol.verify.Fault;
 import granary.protocol.verify.Verified;
 import granary.protocol.verify.Verifier;
-import java.util.LinkedHashSet;
 import java.util.List;
 
 /**
@@ -92,9 +94,11 @@ public final class Simplex {
     private final LeaderFailureDetector failureDetector;
     private final BackfillClient backfill;
     private final BlockSync blockSync;
+    private final MissingAncestry missing;
     private final ParentRelay relay;
     private final NotarizationAnnouncer announcer;
     private final CollectedVotes collected;
+    private final CodedProposals coded;
     private final VoteBroadcaster broadcaster;
     private final Voter voter;
     private final RollbackCheck rollbackCheck;
@@ -143,11 +147,13 @@ public final class Simplex {
                 new LeaderFailureDetector(identity, host, timer, schedule, deadline, voterActivity, voteCollector);
         backfill = new BackfillClient(identity, host, timer, deadline);
         blockSync = new BlockSync(identity, host, timer, tree, backfill, this::adopt, this::step);
+        missing = new MissingAncestry(identity, certificates, backfill, blockSync);
         relay = new ParentRelay(identity, host, timer, deadline, activeViews, tree, voteCollector);
         announcer = new NotarizationAnnouncer(identity, host, timer, deadline, tree);
         collected = new CollectedVotes(identity, host, timer, deadline, tree, activeViews, server);
+        coded = new CodedProposals(identity, host, activeViews, deadline, collected, this::onProposal);
         broadcaster = new VoteBroadcaster(
-                identity, host.network(), voteSigner, tree, activeViews, collected, this::onOwnVote);
+                identity, host.network(), voteSigner, tree, activeViews, collected, coded, this::onOwnVote);
         voter = new Voter(
                 identity.self(),
                 timer,
@@ -200,7 +206,8 @@ public final class Simplex {
 
     public void onAcknowledged(Acknowledgement acknowledgement, boolean atHalfPace) {
         pace.report(acknowledgement.holder(), atHalfPace);
-        if (pool.add(acknowledgement)) {
+        ViewState viewState = activeViews.current();
+        if (pool.add(acknowledgement, viewState.leader.equals(identity.self())) && viewState.proposal == null) {
             step();
         }
     }
@@ -225,6 +232,7 @@ public final class Simplex {
     public void receive(NodeId sender, OrderingMessage message) {
         switch (message) {
             case Proposed proposal -> onProposal(sender, proposal);
+            case ProposalPiece piece -> coded.onPiece(sender, piece);
             case Cast(var vote) -> onCast(sender, vote);
             case Certified(var certificate) -> onCertified(sender, certificate);
             case BlockBody(var block) -> onBlockBody(sender, block);
@@ -276,7 +284,7 @@ public final class Simplex {
         demand.watch(viewState, timer);
         relay.sendToLeaders(viewState, tip);
         announcer.step();
-        askForWhatIsMissing(viewState, tip);
+        missing.askFor(viewState, tip);
     }
 
     private void onOwnVote(OrderingMessage vote) {
@@ -429,40 +437,5 @@ public final class Simplex {
             settledHeight = tree.chain().head().height();
             host.monitor().gauge("pool", pool.size());
         }
-    }
-
-    private void askForWhatIsMissing(ViewState viewState, Ancestry tip) {
-        if (!viewState.peersAhead.isEmpty()) {
-            backfill.wantFromAll(new CertificatesRequest(viewState.view - 1, Long.MAX_VALUE), viewState.peersAhead);
-        }
-        if (!viewState.rivalProposers.isEmpty()) {
-            long finalView = certificates.finalizedView();
-            backfill.want(new CertificatesRequest(finalView, finalView), viewState.rivalProposers);
-        }
-        if (tip instanceof Ancestry.Missing(var request)) {
-            var holders = new LinkedHashSet<>(likelyHoldersOfTheTip());
-            if (viewState.proposal != null
-                    && holders.size() > identity.epoch().ordering().faults()
-                    && !viewState.leader.equals(identity.self())) {
-                // Asking the voters puts off this node's request to the leader, which must hold what it built on.
-                holders.add(viewState.leader);
-            }
-            backfill.wantFromAll(request, holders);
-        }
-        blockSync.askForWhatIsMissing();
-        backfill.forgetTheRest();
-    }
-
-    /**
-     * Returns up to f + 1 voters of the highest open notarization. Unless its block is already final, an honest one of
-     * them holds what this node lacks.
-     */
-    private List<NodeId> likelyHoldersOfTheTip() {
-        return certificates.highestOpenNotarization().stream()
-                .flatMap(notarization -> notarization.voters().entries().stream())
-                .map(voter -> NodeId.ordering(voter.signer()))
-                .filter(voter -> !voter.equals(identity.self()))
-                .limit(identity.epoch().ordering().faults() + 1L)
-                .toList();
     }
 }
