@@ -1,7 +1,7 @@
 # The field in doubles, and longer equations
 
 Signatures were the largest part of an executor's work: 222 of its 738 ms a second, at 31/60/13 and 15,000 transfers a second with only AVX2. That is 15 µs a transfer.
-A transfer brings about 1.4 signatures, since members sign their claims in small groups. Half of the time was the weighted sum, and a quarter square roots.
+A transfer brings an estimated 1.2 to 1.4 signatures, since members sign their claims in small groups. Half of the time was the weighted sum, and a quarter square roots.
 
 The loops below ran old and new code by turns in one JVM, on a busy Zen 5. They give the median of thread CPU time, for signatures drawn by Zipf's law from two million keys. "AVX2" is `-XX:UseAVX=2`.
 
@@ -30,7 +30,7 @@ The saved points therefore hold -dxy: each of an addition's last four products t
 |---|---|
 | Four squarings side by side, not two | No gain: the processor is already full |
 | The Vector API without bounds checks | No gain beyond the noise, as before. The profiler charges a kernel's time to its first check |
-| Gathering the next points before adding these | 1 to 3%, which is within the noise |
+| Gathering the next points before adding these | From 3% better to 4% worse, in three runs |
 | Adding the high halves inside the multiply-add | On paper: a column of five products overflows the exponent's range |
 | Coefficients of 64 bits | Rejected. It would save a quarter of the sum, but the coefficients follow from the batch, so a forger could search for a pair of errors that cancel |
 | Dispersers send the x of each R | Not built. It would save the square root, now a quarter of 4.7 µs, for 32 more bytes a signature on every link and disk |
@@ -45,4 +45,6 @@ A task now takes up to 64 batches, since members' own lanes make 45 thin ones a 
 ## How far from the roofline
 
 With AVX2 the field is now 60% of a check, gathering points 12%, and the scalars 6%. The kernels run at about two vector instructions a cycle, on a processor whose other thread is busy.
-A signature needs about 70 multiplications and 95 squarings of a vector, which is 2.9 µs at their present cost.
+Among 2,000, a signature needs about 80 multiplications and 80 squarings of a vector, which is 2.9 µs at their present cost.
+
+At full size, signatures then took 173 ms of an executor's second, where they had taken 222. Those are single profiles on different machines, and the later one was the slower and had nearly all transfers in thin batches.

@@ -32,6 +32,12 @@ public final class Checkpointer {
     /** The patches wait in memory, so a checkpoint is also due when they take this much. */
     private static final long PATCH_BYTES = 32 << 20;
 
+    /** A busy ledger's checkpoint is also due after this much of its time. Slow blocks would otherwise lengthen a restart's replay. */
+    private static final long BUSY_MILLIS = 3200;
+
+    /** A ledger counts as busy once its period's results are at most this many times those since the last checkpoint. */
+    private static final int BUSY_SHARE = 8;
+
     /** A checkpoint is due after this many blocks, or this many results, and up to half as many again. */
     public record Period(int blocks, int results) {
         /**
@@ -52,6 +58,7 @@ public final class Checkpointer {
     private final List<LeafPatches> patches = new ArrayList<>();
     private final List<PackedResults> unindexed = new ArrayList<>();
     private long unindexedResults;
+    private long firstUnindexedMillis;
     private CheckpointDeltas deltas;
     private long patchBytes;
     private @Nullable VoteCertificate finalization;
@@ -94,6 +101,9 @@ public final class Checkpointer {
             patches.add(redo);
             patchBytes += redo.bytes();
         }
+        if (unindexed.isEmpty()) {
+            firstUnindexedMillis = block.record().timeMillis();
+        }
         unindexed.add(block.results());
         unindexedResults += block.results().count();
         finalization = itsFinalization;
@@ -121,8 +131,13 @@ public final class Checkpointer {
                 || 100 * patchBytes >= percent * PATCH_BYTES;
     }
 
+    private boolean hasBeenBusyFor(long percent) {
+        return BUSY_SHARE * unindexedResults >= period.results
+                && ledger.head().timeMillis() - firstUnindexedMillis >= percent * BUSY_MILLIS / 100;
+    }
+
     private void writeIfDue() {
-        if (writing || !hasPiledUp(duePercent)) {
+        if (writing || !(hasPiledUp(duePercent) || hasBeenBusyFor(duePercent))) {
             return;
         }
         writing = true;

@@ -28,6 +28,8 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The register, one key log and the ids are each large enough to be loaded in many parts, on real threads. */
 class RestoredLedgerTest {
@@ -79,6 +81,23 @@ class RestoredLedgerTest {
                 .hasSize(2 * sent.size())
                 .extracting(Result::outcome)
                 .containsOnly(Outcome.SETTLED, Outcome.KEY_TAKEN);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"8000, true", "80000, false"})
+    void slowBlocksAreCheckpointedByTheirTimeOnlyIfTheLedgerIsBusy(int periodResults, boolean isExpected) {
+        Node node = startNode();
+        Archive.Restored opened = restore(node.disk, Parallel.SERIAL);
+        Ledger running = opened.ledger();
+        var checkpointer = new Checkpointer(
+                node.archive, node.host, opened, new Checkpointer.Period(32, periodResults), Runnable::run, () -> {});
+        for (int height = 1; height <= 8; height++) {
+            BlockHeader header = Fixture.after(running.head().header(), running.head().timeMillis() + 1000);
+            checkpointer.ran(running.apply(header, transfers(header.timeMillis())), null);
+        }
+        world.runFor(1000);
+
+        assertThat(node.archive.checkpointHeight() > 0).isEqualTo(isExpected);
     }
 
     /** The ids are scattered over the window, so that every stretch of blocks adds to every bucket. */
