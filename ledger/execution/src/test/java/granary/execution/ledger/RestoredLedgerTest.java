@@ -92,8 +92,9 @@ class RestoredLedgerTest {
         var checkpointer = new Checkpointer(
                 node.archive, node.host, opened, new Checkpointer.Period(32, periodResults), Runnable::run, () -> {});
         for (int height = 1; height <= 8; height++) {
-            BlockHeader header = Fixture.after(running.head().header(), running.head().timeMillis() + 1000);
-            checkpointer.ran(running.apply(header, transfers(header.timeMillis())), null);
+            BlockHeader header =
+                    Fixture.after(running.head().header(), running.head().timeMillis() + 1000);
+            checkpointer.ran(running.apply(header, transfers(header.timeMillis() - 1)), null);
         }
         world.runFor(1000);
 
