@@ -48,3 +48,7 @@ With AVX2 the field is now 60% of a check, gathering points 12%, and the scalars
 Among 2,000, a signature needs about 80 multiplications and 80 squarings of a vector, which is 2.9 µs at their present cost.
 
 At full size, signatures then took 173 ms of an executor's second, where they had taken 222. Those are single profiles on different machines, and the later one was the slower and had nearly all transfers in thin batches.
+
+## Checks
+
+`FieldTest` compares each operation with `BigInteger`, with limbs at both bounds and at powers of two, where a rounding ties. [The long fuzz run](../docs/testing.md) took a million claims and 1,000 long batches in each width, and never disagreed with the libraries.
