@@ -32,7 +32,7 @@ Nothing was wasteful by structure. The code runs with cold caches and without th
 | **A proven link drives the TLS engine itself,** in four buffers that its loop shares, and writes straight to the socket | About 7 points of Netty's share |
 | A link that waits for its turn is paused only once 8 KiB wait | An orderer of 31 made 59 calls of `epoll_ctl` a tick. Not timed alone |
 | A frame of up to 2 KiB skips the count of its fields | 0.9% of an orderer or holder, by the profile |
-| The dial plan looks only at missing links | 1.0 to 1.4 ms a second on each of 104 nodes, by a profile at full size |
+| The dial plan rests while no link is missing, and otherwise looks only at those | 1.0 to 1.4 ms a second on each of 104 nodes, by a profile at full size |
 | These four together | An orderer's loop: 7.22 to 6.32 ms, 8.67 to 7.83, and 7.35 to 6.45. A holder's: 3.72 to 3.15. A disperser's: 5.23 to 4.57, and 6.20 to 5.40. **That is 10 to 15% of a loop, and 6 to 11% of a node** |
 | `MemberId` compares itself without method handles | It took 0.8% of all nodes, by the profile. Not timed |
 
@@ -46,7 +46,10 @@ The [emulated link](emulated-links.md) now also writes straight to the socket, a
 With three of 27 nodes killed every ten seconds, a holder's refused attempts took twice as long as its handshakes: about 0.8 ms each, of which the kernel has 40%. At full size about a hundred nodes and clients dial each node,
 some twenty times in a start of ten seconds. We estimate 1 to 1.7 cores while all nodes restart.
 
-After a refusal the dialer now waits up to 0.8 s, and then up to 1.6 s. That makes nine attempts of the twenty. The price is that a link returns 0.3 s later on average, and 0.8 s at worst. **The gain is computed, and was not timed.**
+After a refusal the dialer now waits up to 0.8 s, and then up to 1.6 s. That makes nine attempts of the twenty. The price is that a link returns 0.3 s later on average, and 0.8 s at worst.
+Two old and two new holders then ran side by side on an idle ledger, while three others were killed four times, for 8 s. The old loops took 3.6 ms a second more than when calm, and the new 2.0.
+That is 7 ms less for each restart and each dialer, and includes the cheaper dial plan. **It is one run.** Scaled to full size it would be about one core while all nodes restart, which was not confirmed.
+
 A silent machine is dialed as before. We did not have the starting node dial everybody instead: clients cannot be dialed, and two ends that dial together waste a handshake, which costs six refusals.
 
 ## BBR
