@@ -8,6 +8,7 @@ import granary.client.answer.RecordReading;
 import granary.client.answer.StatementAnswer;
 import granary.client.answer.StatementSize;
 import granary.client.outcome.LapsedTransactions;
+import granary.client.outcome.OpenOutcomeQueries;
 import granary.client.outcome.OutcomeResolver;
 import granary.client.outcome.TransactionWatcher;
 import granary.client.peer.ClockCheck;
@@ -71,7 +72,6 @@ import granary.protocol.verify.Verifier;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
-import java.util.function.Predicate;
 
 /**
  * The client's single-threaded state machine, which submits transactions and verifies reads for one member. Call it
@@ -105,17 +105,13 @@ public final class ClientMachine implements Machine {
     private Host host;
     private Floor floor;
     private RetryingSender sender;
-    private WatchCounter watches;
+    private OutcomeRouter router;
     private ReceiptWatcher receiptWatcher;
     private TransactionOutbox outbox;
-    private OutcomeResolver<PendingTransaction> resolver;
     private LapsedTransactions lapsed;
-    private OutcomeResolver<LapsedTransactions.Lapsed> lapsedResolver;
     private LapsedTransactions lapsedClaims;
-    private OutcomeResolver<LapsedTransactions.Lapsed> lapsedClaimsResolver;
     private EarlyTransactions earlyTransactions;
     private TransactionWatcher transactionWatcher;
-    private OutcomeResolver<TransactionWatcher.Watched> watcherResolver;
     private RecordReader lookups;
     private IndexerClient indexers;
     private FeedPageReader feeds;
@@ -166,28 +162,34 @@ public final class ClientMachine implements Machine {
         ledger.enter(epoch);
         floor = new Floor();
         var responseVerifier = new ResponseVerifier(verifier, host, peerHealth, ledger);
-        sender = new RetryingSender(verifier, member, memberKey, host, peerHealth, ledger, this::onInvalid);
-        watches = new WatchCounter(host.network(), epoch.capacity());
+        sender = new RetryingSender(
+                verifier,
+                member,
+                memberKey,
+                host,
+                peerHealth,
+                ledger,
+                (pending, fault) -> outbox.invalid(pending, fault));
+        var watches = new WatchCounter(host.network(), epoch.capacity());
         var watching = host.with(watches);
         receiptWatcher = new ReceiptWatcher(watching, epoch, member, new ExecutorSelector(epoch, member, peerHealth));
         var window = new SendWindow(epoch, member, host.clock());
         lapsed = new LapsedTransactions(watching, epoch.timing(), new ExecutorSelector(epoch, member, peerHealth));
-        lapsedResolver = new OutcomeResolver<>(verifier, responseVerifier, peerHealth, ledger, floor, lapsed);
         lapsedClaims =
                 new LapsedTransactions(watching, epoch.timing(), new ExecutorSelector(epoch, member, peerHealth));
-        lapsedClaimsResolver =
-                new OutcomeResolver<>(verifier, responseVerifier, peerHealth, ledger, floor, lapsedClaims);
         outbox = new TransactionOutbox(
                 epoch.timing(), host, ledger, window, sender, receiptWatcher, lapsed, lapsedClaims);
-        resolver = new OutcomeResolver<>(verifier, responseVerifier, peerHealth, ledger, floor, outbox);
         earlyTransactions = new EarlyTransactions(host.clock(), ledger, epoch.timing(), window);
         transactionWatcher = new TransactionWatcher(
                 watching,
                 epoch.timing(),
                 new ExecutorSelector(epoch, member, peerHealth),
                 earlyTransactions::nowMillis);
-        watcherResolver =
-                new OutcomeResolver<>(verifier, responseVerifier, peerHealth, ledger, floor, transactionWatcher);
+        router = new OutcomeRouter(host, ledger, watches, receiptWatcher, transactionWatcher);
+        router.add(resolverOf(outbox, responseVerifier), () -> false);
+        router.add(resolverOf(transactionWatcher, responseVerifier), transactionWatcher::isIdle);
+        router.add(resolverOf(lapsed, responseVerifier), lapsed::isIdle);
+        router.add(resolverOf(lapsedClaims, responseVerifier), lapsedClaims::isIdle);
         reads = new VerifiedReader(
                 verifier,
                 host,
@@ -209,6 +211,10 @@ public final class ClientMachine implements Machine {
         statements = new StatementAssembler(verifier, host.clock(), responseVerifier, indexers, lookups);
         epochCheck = new EpochCheck(verifier, host, responseVerifier, peerHealth, ledger);
         calls.enter(epoch, epochCheck, floor);
+    }
+
+    private OutcomeResolver<?> resolverOf(OpenOutcomeQueries<?> open, ResponseVerifier responseVerifier) {
+        return new OutcomeResolver<>(verifier, responseVerifier, peerHealth, ledger, floor, open);
     }
 
     /** Submits a transaction. One that is already pending or done gets the same outcome, height and position. */
@@ -458,10 +464,6 @@ public final class ClientMachine implements Machine {
         }
     }
 
-    private void onInvalid(PendingTransaction pending, Fault fault) {
-        outbox.invalid(pending, fault);
-    }
-
     private void fromExecutor(NodeId executor, Message message) {
         switch (message) {
             case ClientMessage.Outcomes outcomes ->
@@ -473,10 +475,10 @@ public final class ClientMachine implements Machine {
             default -> {}
         }
         switch (message) {
-            case ClientMessage.Outcomes outcomes -> onOutcomes(executor, outcomes);
-            case ClientMessage.Absent(var absence) -> resolve(executor, 1, one -> one.absent(executor, absence));
+            case ClientMessage.Outcomes outcomes -> router.onOutcomes(executor, outcomes);
+            case ClientMessage.Absent(var absence) -> router.resolve(executor, 1, one -> one.absent(executor, absence));
             case ClientMessage.Displaced(var displacement) ->
-                resolve(executor, 1, one -> one.displaced(executor, displacement));
+                router.resolve(executor, 1, one -> one.displaced(executor, displacement));
             case ClientMessage.Reply reply -> reads.reply(executor, reply);
             case ChainMessage.Tip tip when tip.nonce() == EpochCheck.NONCE -> epochCheck.reply(executor, tip);
             case ChainMessage.Tip tip when LinkProbe.isAnswer(tip) -> receiptWatcher.onProbeAnswer(executor, tip);
@@ -486,29 +488,6 @@ public final class ClientMachine implements Machine {
             case ClientMessage.IndexReply reply ->
                 (reply.request() < FIRST_KEY_LOG_REQUEST ? indexers : keyLogServers).reply(executor, reply);
             default -> peerHealth.ban(executor, Fault.UNEXPECTED_MESSAGE);
-        }
-    }
-
-    private void onOutcomes(NodeId executor, ClientMessage.Outcomes outcomes) {
-        if (outcomes.blocks().isEmpty()) {
-            transactionWatcher.sentBareSeal(
-                    executor, ledger.estimateMillis() - outcomes.seal().timeMillis());
-        }
-        // Blocks without results cost time too, so they use up what was asked for.
-        int answers = Math.max(outcomes.resultCount(), outcomes.blocks().size());
-        resolve(executor, answers, one -> one.outcomes(executor, outcomes));
-    }
-
-    private void resolve(NodeId executor, int answers, Predicate<OutcomeResolver<?>> offer) {
-        receiptWatcher.answered(executor, answers);
-        transactionWatcher.answered(executor, answers);
-        boolean forSubmitted = offer.test(resolver);
-        boolean forWatched = !transactionWatcher.isIdle() && offer.test(watcherResolver);
-        boolean forLapsed = !lapsed.isIdle() && offer.test(lapsedResolver);
-        forLapsed |= !lapsedClaims.isIdle() && offer.test(lapsedClaimsResolver);
-        boolean askedFor = watches.takeAnswers(executor, answers);
-        if (!askedFor && !forSubmitted && !forWatched && !forLapsed) {
-            host.network().unwanted(executor);
         }
     }
 

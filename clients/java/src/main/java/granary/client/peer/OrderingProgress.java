@@ -122,8 +122,7 @@ public final class OrderingProgress {
         boolean late = lagMillis > timing.tickMillis() + 2 * timing.delayMillis();
         if (late && quorumSinceMillis <= nowMillis - 2 * timing.delayMillis()) {
             lagConfirmedMillis = nowMillis;
-            overloadConfirmedMillis =
-                    lagMillis > timing.receiptDeadlineMillis() ? nowMillis : overloadConfirmedMillis;
+            overloadConfirmedMillis = lagMillis > timing.receiptDeadlineMillis() ? nowMillis : overloadConfirmedMillis;
         }
         return late && isLedgerLate(nowMillis);
     }

@@ -62,6 +62,10 @@ public final class SendWindow {
         return weight;
     }
 
+    boolean holdsLittle() {
+        return weight <= narrowest;
+    }
+
     long reserved() {
         return reserved;
     }

@@ -106,6 +106,7 @@ final class Shortcut {
             if (parcel == null || !disperser.equals(parcel.disperser)) {
                 continue;
             }
+            parcel.withdrawn |= withdrawn;
             if (reply.intent() == Intent.REFUSED) {
                 choice.onRefusal(disperser, nowMillis);
                 moveOn(parcel);

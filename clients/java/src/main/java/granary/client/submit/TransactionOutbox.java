@@ -322,7 +322,9 @@ public final class TransactionOutbox implements OpenOutcomeQueries<PendingTransa
         if (searchDue || nowMillis >= parcel.overdueMillis) {
             onDeadline(parcel, congested, nowMillis);
         }
-        boolean promiseWithdrawn = parcel.late && parcel.disperser != null && !entrusted;
+        // A light member's copies cost little, and should not queue behind those of the members that swamp the lane.
+        boolean isDue = parcel.late || (parcel.withdrawn && window.holdsLittle());
+        boolean promiseWithdrawn = isDue && parcel.disperser != null && !entrusted;
         if (promiseWithdrawn || (passedOver && isMissing(parcel))) {
             parcel.overdueMillis = nowMillis + receiptDeadlineMillis;
             copy(parcel, nowMillis);

@@ -159,7 +159,8 @@ public final class SharedDisperser implements Disperser.Owner {
     }
 
     private boolean isWorking() {
-        boolean isSwamped = host.clock().steadyMillis() - swampedMillis < 2 * identity.epoch().timing().receiptDeadlineMillis();
+        boolean isSwamped = host.clock().steadyMillis() - swampedMillis
+                < 2 * identity.epoch().timing().receiptDeadlineMillis();
         return readiness.maySign() && !starvation.isStarved() && !isSwamped;
     }
 
