@@ -17,7 +17,7 @@ So most of the extra cost was not junk's bytes. It was that junk shared acknowle
 
 ## The design
 
-A holder takes a lane to have a **backlog** in two cases: eight of its batches have been passed over by f + 15 blocks, or more of its weight waits than an honest client's whole window and what it has lately had ordered.
+A holder takes a lane to have a **backlog** in two cases: eight of its batches have been passed over by f + 15 blocks, or more of its weight waits than four seconds of its reservation and what it has lately had ordered.
 Neither can befall a member within its reservation, unless it has abandoned eight batches half sent. Such a lane gives way while other lanes are sending:
 
 - Its pieces cause no sync of their own for two ticks, and no holder waits for them.
@@ -51,6 +51,28 @@ Each column is one simulated run, with the liars from time 0. The counts are for
 
 Between the liars' releases, acknowledgements were down to about 11,500 a second in the last run.
 
+## On an overloaded machine
+
+**The first run on real processes showed no gain,** on a host that withheld 6% of the processors: 621,264 late in a million, and 33 MB/s of acknowledgements against 37. One view in four timed out there, so the ledger was never calm, and nothing above applied.
+Three further changes do not depend on a calm, or make it last.
+
+- Only an orderer that leads within four views asks for lone signatures. In the simulator those requests fell to about 900 a second.
+- A late or failed view no longer ends the calm, unless the voter did not see the block before it. Nor does one large block alone. A voter that saw a block with batches knows when the next is due, whatever else is late.
+- The test of weight was a client's whole send window, 16,384. It is now four seconds of the reservation if that is less, so a flood is known in a fifth of a second.
+
+These are single simulated runs of the six liars for 9 s, with all processes on too few cores. The calm load alone takes 16 there.
+
+| Late in a million; longest wait, s | 22 cores | 24 cores |
+|---|---|---|
+| Before these | 737,525; 6.9 | 680,922; 6.1 |
+| Only the next leaders ask | 632,679; 5.8 | |
+| And lateness does not end the calm | 583,229; 4.4 | |
+| And the lower test of weight | | 496,639; 6.1 |
+| And a sync's second batches of all lanes share one acknowledgement (not kept) | | 694,559; 7.4 |
+
+A collapse is chaotic, so these differences are little more than noise, and **none of them prevents it.** The liars' reservations and the spare add half to the executors' work, and the machine has no room for that.
+
 ## What is left
 
-A lane is not known to have a backlog for its first half second to three seconds, and a released hoard of thin batches still makes blocks large enough to end the calm. Liars who keep just under both tests can still bring every acknowledgement to every orderer.
+A lane is not known to have a backlog for its first fifth of a second to three seconds, and a released hoard of thin batches still makes blocks large enough to end the calm. Liars who keep just under both tests can still bring every acknowledgement to every orderer.
+When every member is in its own lane at the full pace, all cut in the same tick, and every second block is empty. That ends the calm too. Leaders could follow two blocks promptly and not one, which was not built.

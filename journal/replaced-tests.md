@@ -1660,3 +1660,8 @@ That happened about once in fourteen ticks, and in the fourteenth tick it leaves
 ## A refusal that names its step
 
 `HiddenRefusalsTest.executorsThatBeganFromASnapshotOutvoteTheLiars` compares a whole result. Results now [name their step](refused-step.md), so the expected one has step 0 and its payer. Nothing else in it changed.
+
+## A silent leader no longer ends the calm
+
+`DeferredAcknowledgementsTest.aSilentLeaderIsSkippedAndEndsTheCalm` demanded that nearly every orderer ask for acknowledgements again after a silent leader. [That rule was withdrawn](backlogged-lanes.md#on-an-overloaded-machine).
+The test keeps its fault, its timing and its count of failed views, and now demands that most orderers go on deferring and that the next leaders do not. A new test covers the case that needed the old rule, an empty block that a voter did not see.

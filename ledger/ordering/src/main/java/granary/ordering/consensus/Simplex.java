@@ -281,7 +281,7 @@ public final class Simplex {
         voter.step(viewState, tip, activeViews.sinceLastNotarized());
         failureDetector.watch(viewState);
         collected.watch(viewState);
-        demand.watch(viewState, timer);
+        demand.watch(viewState, tip, timer);
         relay.sendToLeaders(viewState, tip);
         announcer.step();
         missing.askFor(viewState, tip);

@@ -1,10 +1,12 @@
 package granary.ordering.proposal;
 
+import granary.ordering.chain.Ancestry;
 import granary.ordering.view.ActiveViews;
 import granary.ordering.view.DeadlineTimer;
 import granary.ordering.view.ViewState;
 import granary.protocol.certificate.AvailabilityCertificate;
 import granary.protocol.chain.Block;
+import granary.protocol.chain.BlockHeader;
 import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.ProtocolVersions;
@@ -12,11 +14,12 @@ import granary.protocol.message.StorageMessage.DeferAcknowledgements;
 import granary.protocol.port.Host;
 import granary.protocol.port.NodeIdentity;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Asks the holders for their acknowledgements only while this orderer needs them. A leader always does. A voter needs them to
  * tell whether an idle ledger has work, and to bill lanes when room in the certificate is scarce. So it does without them while the
- * ledger is <b>calm</b>: block after block comes on time with batches and room to spare. See journal/deferred-acknowledgements.md.
+ * ledger is <b>calm</b>: block after block comes with batches and room to spare. See journal/deferred-acknowledgements.md.
  */
 public final class AcknowledgementDemand {
     /**
@@ -28,14 +31,16 @@ public final class AcknowledgementDemand {
     /** It has them deferred only if its turn is further away than this, since the two requests cost as much as two views' worth. */
     private static final int LEAST_VIEWS_AWAY = 8;
 
-    /** A calm block has at most this part of the largest certificate's size. Lanes that flood fill a third, and one batch more. */
-    private static final int CALM_BLOCK_PERCENT = 60;
+    /** Room is scarce when two blocks in a row have over this part of the largest certificate's size. Lanes that flood fill a third, and one batch more. */
+    private static final int LARGE_BLOCK_PERCENT = 60;
 
     private final NodeId self;
     private final Epoch epoch;
     private final Host host;
     private final ActiveViews views;
     private long calmBlocks;
+    private boolean wasLarge;
+    private @Nullable BlockHeader lastSeen;
     private boolean deferred;
 
     public AcknowledgementDemand(NodeIdentity identity, Host host, ActiveViews views) {
@@ -49,16 +54,24 @@ public final class AcknowledgementDemand {
         return deferred;
     }
 
+    /** Whether its turn is so near that it always has the acknowledgements sent. */
+    boolean leadsSoon() {
+        return leadsWithin(VIEWS_AHEAD);
+    }
+
     /**
-     * A block whose proposal did not come here may have been empty. More than f calm blocks must come in a row, so that liars
-     * cannot make all orderers change their minds in every view.
+     * More than f calm blocks must come before it defers again, so that liars cannot make all orderers change their minds in
+     * every view. A block whose proposal did not come here counts for nothing.
      */
     void onNotarized(ViewState viewState) {
-        Block block = viewState.proposal == null ? null : viewState.proposal.block();
-        boolean isCalm = block != null
-                && !block.isEmpty()
-                && block.bytes() <= AvailabilityCertificate.maxBytes(epoch.storage()) * CALM_BLOCK_PERCENT / 100;
-        calmBlocks = isCalm ? calmBlocks + 1 : 0;
+        if (viewState.proposal != null) {
+            Block block = viewState.proposal.block();
+            boolean isLarge =
+                    block.bytes() > AvailabilityCertificate.maxBytes(epoch.storage()) * LARGE_BLOCK_PERCENT / 100;
+            calmBlocks = block.isEmpty() || (isLarge && wasLarge) ? 0 : calmBlocks + 1;
+            wasLarge = isLarge;
+            lastSeen = block.header();
+        }
         defer(epoch.version() >= ProtocolVersions.THIRD
                 && calmBlocks > epoch.ordering().faults()
                 && !leadsWithin(deferred ? VIEWS_AHEAD : LEAST_VIEWS_AWAY));
@@ -69,9 +82,14 @@ public final class AcknowledgementDemand {
         defer(deferred && !leadsWithin(VIEWS_AHEAD));
     }
 
-    /** A late block ends the calm at once, so the acknowledgements are here before the next leader must be timed. */
-    public void watch(ViewState viewState, DeadlineTimer timer) {
-        if (deferred && viewState.proposal == null && timer.hasCome(viewState.expectedMillis)) {
+    /**
+     * A block that this node has not seen may have been empty, and the ledger idle. So the calm ends if its child is late. Other
+     * lateness must not end it, since an overloaded network would then get six times the acknowledgements.
+     */
+    public void watch(ViewState viewState, Ancestry tip, DeadlineTimer timer) {
+        boolean hasSeenTip =
+                tip instanceof Ancestry.Known known && known.parent().equals(lastSeen);
+        if (deferred && !hasSeenTip && viewState.proposal == null && timer.hasCome(viewState.expectedMillis)) {
             calmBlocks = 0;
             defer(false);
         }

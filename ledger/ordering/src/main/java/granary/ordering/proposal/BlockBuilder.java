@@ -88,7 +88,9 @@ public final class BlockBuilder {
             List<AcknowledgementPool.Entry> waiting = waitingAt(tip, timeAfter(tip));
             CertificatePrices prices = pricesAmong(waiting);
             room.givePlaces(waiting, prices, nowMillis);
-            dearBatches.askForLoneSignatures(waiting, prices);
+            if (demand.leadsSoon()) {
+                dearBatches.askForLoneSignatures(waiting, prices);
+            }
         }
     }
 

@@ -30,7 +30,7 @@ import java.util.TreeMap;
  * alone. The honest holders make a quorum, so a batch that was sent to all then needs only their signatures. A batch that
  * stays dear needs lying holders, which is its own lane's doing.
  *
- * <p>Every orderer asks for itself, so what liars show to the others makes no difference to its blocks. Liars can make any
+ * <p>Each orderer asks for itself, shortly before its turn, so what liars show to the others makes no difference to its blocks. Liars can make any
  * number of batches dear, and each question brings an answer from every holder. So the questions have a fixed rate, which
  * the lanes share in turns. An answer also names the lane's earlier batches, so one turn serves a lane however often it cuts.
  *

@@ -3,6 +3,7 @@ package granary.ordering.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import granary.protocol.genesis.Peer;
+import granary.protocol.message.OrderingMessage.Proposal;
 import granary.protocol.message.StorageMessage.DeferAcknowledgements;
 import granary.testbed.sim.SimNode;
 import java.util.HashSet;
@@ -59,15 +60,34 @@ class DeferredAcknowledgementsTest {
     }
 
     @Test
-    void aSilentLeaderIsSkippedAndEndsTheCalm() {
+    void aSilentLeaderIsSkippedAndTheCalmGoesOn() {
         List<SimNode> next = cluster.nextLeaders(2);
         next.getLast().pause();
 
         cluster.world.runFor(600);
 
         assertThat(cluster.failedViews()).isEqualTo(1);
-        assertThat(deferring)
-                .as("only those that were about to lead missed the delay")
-                .hasSizeLessThanOrEqualTo(6);
+        assertThat(deferring).hasSizeGreaterThan(20);
+        assertThat(cluster.nextLeaders(4)).noneMatch(leader -> deferring.contains(leader.id()));
+    }
+
+    @Test
+    void anOrdererThatMissesTheEmptyBlockEndsTheCalmBeforeItGivesUpOnALeader() {
+        List<SimNode> next = cluster.nextLeaders(12);
+        SimNode blind = cluster.orderers().stream()
+                .filter(orderer -> deferring.contains(orderer.id()) && !next.contains(orderer))
+                .findFirst()
+                .orElseThrow();
+        cluster.world
+                .links()
+                .drop(envelope -> envelope.to().equals(blind)
+                        && envelope.message() instanceof Proposal proposal
+                        && proposal.block().isEmpty());
+
+        cluster.stopLoad();
+        cluster.world.runFor(900);
+
+        assertThat(deferring).isEmpty();
+        assertThat(blind.monitor().metric("views.timed_out")).isZero();
     }
 }

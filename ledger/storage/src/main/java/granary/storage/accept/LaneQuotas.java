@@ -3,6 +3,7 @@ package granary.storage.accept;
 import granary.protocol.certificate.BatchHeader;
 import granary.protocol.certificate.SignedHeader;
 import granary.protocol.chain.Block;
+import granary.protocol.chain.BlockBudget;
 import granary.protocol.chain.ChainSegment;
 import granary.protocol.dispersal.Suspension;
 import granary.protocol.genesis.Epoch;
@@ -53,6 +54,9 @@ public final class LaneQuotas {
      */
     private static final int BACKLOG_BATCHES = 8;
 
+    /** It also has one while it has more waiting than this many times what its reservation can save up, which is four seconds' worth, or than a client's whole send window. */
+    private static final int BACKLOG_DEPTHS = 2;
+
     /** A batch that counts against its lane until it is ordered, or the chain has passed that time. */
     private record Unordered(int weight, long untilMillis, long takenAtHeight) {}
 
@@ -62,6 +66,8 @@ public final class LaneQuotas {
 
         /** What the reservations of the lane's members yield in a receipt deadline. */
         final long reservedWeight;
+
+        final long backlogWeight;
 
         /** The latest batch of the lane that this node has itself found void. */
         @Nullable
@@ -76,6 +82,9 @@ public final class LaneQuotas {
 
         Quota(Epoch epoch, Principal lane, long nowMillis) {
             reservedWeight = reservedPerSecond(epoch, lane) * epoch.timing().receiptDeadlineMillis() / 1000;
+            backlogWeight = Math.min(
+                    Block.maxWeight(epoch.capacity()),
+                    BACKLOG_DEPTHS * BlockBudget.depthOf(reservedPerSecond(epoch, lane)));
             // A lane may send one thin batch a tick, and a fifth more so that delayed batches can catch up.
             long perSecond = Math.ceilDiv(1200, epoch.timing().tickMillis());
             thinBatches = new TokenBucket(perSecond, StorageMessage.MAX_OFFERED, nowMillis);
@@ -152,11 +161,11 @@ public final class LaneQuotas {
     }
 
     /**
-     * Either ordering has long been leaving the lane's batches out, or more of them wait than an honest client's whole send
-     * window, besides those that this node may not yet know to be ordered.
+     * Either ordering has long been leaving the lane's batches out, or more of them wait than its reservation
+     * explains, besides those that this node may not yet know to be ordered.
      */
     private boolean hasBacklog(Quota quota) {
-        return quota.isPassedOver || quota.unorderedWeight > Block.maxWeight(epoch.capacity()) + quota.recentWeight;
+        return quota.isPassedOver || quota.unorderedWeight > quota.backlogWeight + quota.recentWeight;
     }
 
     int unorderedBatches(Principal lane) {
