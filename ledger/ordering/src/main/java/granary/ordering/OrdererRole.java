@@ -20,6 +20,7 @@ import granary.protocol.message.NodeStatus;
 import granary.protocol.message.OrderingMessage;
 import granary.protocol.message.OrderingMessage.StartRequest;
 import granary.protocol.message.StorageMessage.Acknowledged;
+import granary.protocol.message.StorageMessage.SignedTogether;
 import granary.protocol.port.Host;
 
 /** What an orderer does during one epoch, apart from serving the chain. A leaver does nothing else. */
@@ -76,6 +77,9 @@ sealed interface OrdererRole {
                 case Acknowledged(var acknowledgement, var atHalfPace)
                 when sender.equals(NodeId.storage(acknowledgement.holder())) ->
                     simplex.onAcknowledged(acknowledgement, atHalfPace);
+                case SignedTogether answer
+                when sender instanceof NodeId node && node.layer() == Layer.STORAGE ->
+                    simplex.onSignedTogether(node, answer);
                 case Progress progress
                 when sender instanceof NodeId node && node.layer() == Layer.EXECUTION ->
                     simplex.onProgress(node, progress);

@@ -175,6 +175,9 @@ public final class Samples {
                 new StorageMessage.LaneShared(16),
                 new StorageMessage.Acknowledged(ACKNOWLEDGEMENTS.getLast()),
                 new StorageMessage.SignAlone(List.of(HEADER.header(), OWN_HEADER.header())),
+                new StorageMessage.SignTogether(
+                        7, List.of(HEADER.header().id(), OWN_HEADER.header().id())),
+                new StorageMessage.SignedTogether(7, List.of(1), HEADER.signature()),
                 new StorageMessage.Forwarded(
                         List.of(new StorageMessage.Store(HEADER, BATCH.pieces().get(1)))),
                 new StorageMessage.PieceRequest(batch, 30_000),

@@ -14,6 +14,7 @@ import granary.protocol.message.StorageMessage.Pieces;
 import granary.protocol.message.StorageMessage.PiecesOffered;
 import granary.protocol.message.StorageMessage.PiecesWanted;
 import granary.protocol.message.StorageMessage.SignAlone;
+import granary.protocol.message.StorageMessage.SignTogether;
 import granary.protocol.message.StorageMessage.Store;
 import granary.protocol.message.StorageMessage.WantForwarding;
 import granary.protocol.port.Host;
@@ -119,6 +120,7 @@ final class EpochIntake {
         switch (message) {
             case PiecesWanted wanted when layer == Layer.STORAGE -> disperser.onWanted(sender, wanted);
             case SignAlone request when layer == Layer.ORDERING -> loneAcknowledgements.onRequest(sender, request);
+            case SignTogether request when layer == Layer.ORDERING -> loneAcknowledgements.onRequest(sender, request);
             case WantForwarding(boolean wanted) when layer == Layer.EXECUTION -> forwarder.onChoice(sender, wanted);
             case DeferAcknowledgements(boolean deferred)
             when layer == Layer.ORDERING -> acknowledger.defer(sender, deferred);

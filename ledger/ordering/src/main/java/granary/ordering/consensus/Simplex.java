@@ -56,6 +56,7 @@ import granary.protocol.message.OrderingMessage.ProposalPiece;
 import granary.protocol.message.OrderingMessage.Proposed;
 import granary.protocol.message.OrderingMessage.StartAnswer;
 import granary.protocol.message.OrderingMessage.StartRequest;
+import granary.protocol.message.StorageMessage.SignedTogether;
 import granary.protocol.port.Disk;
 import granary.protocol.port.Host;
 import granary.protocol.port.NodeIdentity;
@@ -210,6 +211,10 @@ public final class Simplex {
         if (pool.add(acknowledgement, viewState.leader.equals(identity.self())) && viewState.proposal == null) {
             step();
         }
+    }
+
+    public void onSignedTogether(NodeId holder, SignedTogether answer) {
+        builder.onSignedTogether(holder.index(), answer);
     }
 
     /** Records an executor's progress, which may lift the backpressure that holds back a vote for the proposal. */

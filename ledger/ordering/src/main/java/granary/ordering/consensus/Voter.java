@@ -88,6 +88,7 @@ final class Voter {
     void step(ViewState viewState, Ancestry tip, List<ViewState> justNullified) {
         if (tip instanceof Ancestry.Known known) {
             builder.givePlaces(known, viewState.view);
+            builder.askForJointSignatures(known, viewState);
         }
         finalizeWhatIsNotarized();
         justNullified.forEach(this::notarizeLate);

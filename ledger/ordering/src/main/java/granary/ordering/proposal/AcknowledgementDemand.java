@@ -59,6 +59,10 @@ public final class AcknowledgementDemand {
         return leadsWithin(VIEWS_AHEAD);
     }
 
+    boolean leadsNext() {
+        return views.near(views.current().view + 1).orElseThrow().leader.equals(self);
+    }
+
     /**
      * More than f calm blocks must come before it defers again, so that liars cannot make all orderers change their minds in
      * every view. A block whose proposal did not come here counts for nothing.

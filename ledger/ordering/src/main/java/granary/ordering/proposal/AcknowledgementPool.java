@@ -174,7 +174,7 @@ public final class AcknowledgementPool {
     /** Adds an acknowledgement, and returns whether a block may now be due sooner, from this node if it leads or else from another. */
     public boolean add(Acknowledgement acknowledgement, boolean leads) {
         long nowMillis = host.clock().steadyMillis();
-        if (nowMillis < ignoredUntilMillis[acknowledgement.holder()]) {
+        if (ignores(acknowledgement.holder())) {
             return false;
         }
         var named = new ArrayList<Entry>();
@@ -367,6 +367,10 @@ public final class AcknowledgementPool {
                 }
             }
         }
+    }
+
+    boolean ignores(int holder) {
+        return host.clock().steadyMillis() < ignoredUntilMillis[holder];
     }
 
     /** Forgets what was ordered or has expired. */

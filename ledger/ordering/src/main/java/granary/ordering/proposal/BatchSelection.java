@@ -3,6 +3,7 @@ package granary.ordering.proposal;
 import granary.protocol.certificate.AvailabilityCertificate;
 import granary.protocol.certificate.BatchHeader;
 import granary.protocol.certificate.CertificateBuilder;
+import granary.protocol.certificate.CertificateBuilder.Part;
 import granary.protocol.chain.BlockBudget;
 import granary.protocol.crypto.Hash;
 import granary.protocol.genesis.Committee;
@@ -82,22 +83,25 @@ final class BatchSelection {
     private final CertificatePrices prices;
     private final Map<Hash, CertificatePrices.Quote> quotes = new HashMap<>();
     private final Map<Hash, CertificatePrices.Quote> unsharedQuotes = new HashMap<>();
+    private final Map<Hash, List<Part>> jointParts;
     private final int maxBytes;
     private final int firstShareBytes;
     private final List<Waiting> lanes;
     private final UnexecutedWeight queue;
     private final SpareRoom spareRoom;
 
-    /** The queue and the spare room come from {@link BackPressure}. */
+    /** The queue and the spare room come from {@link BackPressure}, and the joint parts from {@link JointSignatures}. */
     BatchSelection(
             CertificatePrices prices,
             int maxBytes,
             BlockBudget budget,
             List<AcknowledgementPool.Entry> certified,
+            Map<Hash, List<Part>> jointParts,
             Set<Principal> flooding,
             LaneUsage usage,
             UnexecutedWeight queue,
             SpareRoom spareRoom) {
+        this.jointParts = jointParts;
         this.queue = queue;
         this.spareRoom = spareRoom;
         this.budget = budget;
@@ -238,7 +242,8 @@ final class BatchSelection {
     private boolean take(Waiting lane, AcknowledgementPool.Entry entry, int allowedBytes) {
         int bytesBefore = certificate.bytes();
         int roomBytes = Math.min(allowedBytes, maxBytes - bytesBefore);
-        boolean added = certificate.add(entry.signed, entry.id, quoteFor(entry).parts(), roomBytes)
+        boolean added = certificate.add(entry.signed, entry.id, jointParts.getOrDefault(entry.id, List.of()), roomBytes)
+                || certificate.add(entry.signed, entry.id, quoteFor(entry).parts(), roomBytes)
                 || (!entry.loneParts.isEmpty()
                         && certificate.add(
                                 entry.signed, entry.id, unsharedQuoteFor(entry).parts(), roomBytes));

@@ -1,7 +1,9 @@
 package granary.ordering.proposal;
 
 import granary.ordering.chain.Ancestry;
+import granary.ordering.view.ViewState;
 import granary.protocol.certificate.Acknowledgement;
+import granary.protocol.certificate.BatchHeader;
 import granary.protocol.certificate.CertificateBuilder;
 import granary.protocol.certificate.CertificateBuilder.Part;
 import granary.protocol.certificate.SignedHeader;
@@ -12,6 +14,7 @@ import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Principal;
 import granary.protocol.genesis.Signable;
 import granary.protocol.genesis.Signed;
+import granary.protocol.message.StorageMessage.SignedTogether;
 import granary.protocol.port.Host;
 import granary.protocol.verify.Fault;
 import granary.protocol.verify.KnownForgers;
@@ -33,9 +36,11 @@ public final class BlockBuilder {
     private final LaneUsage usage = new LaneUsage();
     private final RoomReservations room;
     private final DearBatches dearBatches;
+    private final JointSignatures joint;
     private final CertificateLimit limit;
     private long placedView = -1;
     private long placedMillis;
+    private long jointStage = -1;
 
     public record ReadyOpening(Block block, ReadySignatures ready) {}
 
@@ -52,6 +57,7 @@ public final class BlockBuilder {
         this.pressure = pressure;
         room = new RoomReservations(verifier.epoch());
         dearBatches = new DearBatches(verifier.epoch(), host);
+        joint = new JointSignatures(verifier.epoch(), host);
         limit = new CertificateLimit(verifier.epoch());
     }
 
@@ -92,6 +98,27 @@ public final class BlockBuilder {
                 dearBatches.askForLoneSignatures(waiting, prices);
             }
         }
+    }
+
+    /**
+     * The next leader has the backlog signed as one list when a view begins, in case that fails. It asks again for what the
+     * view's proposal leaves.
+     */
+    public void askForJointSignatures(Ancestry.Known tip, ViewState viewState) {
+        long stage = 2 * viewState.view + (viewState.proposal == null ? 0 : 1);
+        if (stage != jointStage && demand.leadsNext()) {
+            jointStage = stage;
+            Set<BatchHeader> proposed = viewState.proposal == null
+                    ? Set.of()
+                    : Set.copyOf(viewState.proposal.block().batches());
+            joint.askIfBacklog(dearBatches.withoutHoards(waitingAt(tip, timeAfter(tip))).stream()
+                    .filter(entry -> !proposed.contains(entry.header()))
+                    .toList());
+        }
+    }
+
+    public void onSignedTogether(int holder, SignedTogether answer) {
+        joint.onAnswer(holder, answer);
     }
 
     /** Most batches of a lane that floods are left out, so they make no other batch cheaper. */
@@ -151,6 +178,7 @@ public final class BlockBuilder {
                             maxBytes,
                             budget,
                             certified,
+                            joint.answersFor(certified, pool::ignores),
                             room.floodingLanes(certified),
                             usageAt(tip),
                             pressure.queueForLeader(tip, view),

@@ -137,7 +137,7 @@ final class DearBatches {
     }
 
     /** A member with more waiting than a client's whole send window waits for weight, which no answer would give it. */
-    private List<AcknowledgementPool.Entry> withoutHoards(List<AcknowledgementPool.Entry> waiting) {
+    List<AcknowledgementPool.Entry> withoutHoards(List<AcknowledgementPool.Entry> waiting) {
         var weights = new HashMap<Principal, Integer>();
         waiting.forEach(entry ->
                 weights.merge(entry.header().disperser(), entry.header().weight(), Integer::sum));

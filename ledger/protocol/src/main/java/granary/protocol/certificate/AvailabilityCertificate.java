@@ -8,7 +8,9 @@ import granary.protocol.crypto.CommitteeSignatures;
 import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.Signature;
 import granary.protocol.genesis.Committee;
+import java.util.AbstractList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -38,11 +40,31 @@ public record AvailabilityCertificate(List<SignedHeader> batches, List<Hash> oth
      * @param names indexes into the list of {@code batches} followed by {@code others}, in the order signed
      */
     public record Group(List<Integer> names, CommitteeSignatures holders) implements Encodable {
+        /** Before version 3 a group names no more than an {@link Acknowledgement}. */
+        public static final int MAX_NAMES = 128;
+
         public Group {
-            names = List.copyOf(names);
+            names = unboxed(names);
             MalformedException.require(
-                    !names.isEmpty() && names.size() <= Acknowledgement.MAX_BATCHES && holders.count() > 0,
+                    !names.isEmpty() && names.size() <= MAX_NAMES && holders.count() > 0,
                     "a group of acknowledgements is empty, or names too many batches");
+        }
+
+        /** Boxed numbers would take ten times their bytes on the wire, in every block that a liar can make a node hold. */
+        private static List<Integer> unboxed(List<Integer> boxed) {
+            int[] places = new int[boxed.size()];
+            Arrays.setAll(places, boxed::get);
+            return new AbstractList<>() {
+                @Override
+                public Integer get(int index) {
+                    return places[index];
+                }
+
+                @Override
+                public int size() {
+                    return places.length;
+                }
+            };
         }
 
         public static Group read(LayoutReader in) {

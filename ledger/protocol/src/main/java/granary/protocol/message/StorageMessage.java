@@ -2,10 +2,12 @@ package granary.protocol.message;
 
 import granary.protocol.batch.Piece;
 import granary.protocol.certificate.Acknowledgement;
+import granary.protocol.certificate.AvailabilityCertificate;
 import granary.protocol.certificate.BatchHeader;
 import granary.protocol.certificate.SignedHeader;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.crypto.Hash;
+import granary.protocol.crypto.Signature;
 import granary.protocol.genesis.Capacity;
 import granary.protocol.genesis.Timing;
 import granary.protocol.state.Seal;
@@ -92,6 +94,32 @@ public sealed interface StorageMessage extends Message {
 
         public static long perSecond(Timing timing) {
             return Math.ceilDiv(1000L * PER_TICK, timing.tickMillis());
+        }
+    }
+
+    /**
+     * An orderer that leads soon asks a storage node for one signature on all these batches, which wait to be ordered. Only version 3
+     * and later have this message.
+     */
+    record SignTogether(long request, List<Hash> batches) implements StorageMessage {
+        public SignTogether {
+            batches = List.copyOf(batches);
+            MalformedException.require(
+                    batches.size() <= AvailabilityCertificate.Group.MAX_NAMES,
+                    "too many batches are to be signed together");
+        }
+    }
+
+    /**
+     * The signature acknowledges the batches of that request, in its order.
+     *
+     * @param omitted the places of those that it leaves out, since the node has not acknowledged them or no longer holds them
+     */
+    record SignedTogether(long request, List<Integer> omitted, Signature signature) implements StorageMessage {
+        public SignedTogether {
+            omitted = List.copyOf(omitted);
+            MalformedException.require(
+                    omitted.size() < AvailabilityCertificate.Group.MAX_NAMES, "too many batches are left out");
         }
     }
 

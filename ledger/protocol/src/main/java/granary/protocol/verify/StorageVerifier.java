@@ -10,6 +10,7 @@ import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.SignatureClaim;
 import granary.protocol.crypto.SignatureScheme;
 import granary.protocol.genesis.Epoch;
+import granary.protocol.genesis.ProtocolVersions;
 import granary.protocol.genesis.Signable;
 import granary.protocol.genesis.Signed;
 import java.util.ArrayList;
@@ -86,6 +87,9 @@ public final class StorageVerifier {
             claims.add(claimOf(signed));
         }
         for (AvailabilityCertificate.Group group : certificate.groups()) {
+            if (group.names().size() > Acknowledgement.MAX_BATCHES && epoch.version() < ProtocolVersions.THIRD) {
+                return Fault.MALFORMED;
+            }
             if (!epoch.storage().has(group.holders().entries().getLast().signer())) {
                 return Fault.UNKNOWN_SIGNER;
             }

@@ -58,8 +58,8 @@ public record Direction(End from, End to) {
             case STRIPE_REQUEST -> is(End.HOLDER, End.HOLDER) || is(End.EXECUTOR, End.HOLDER);
             case STRIPE_PIECES -> is(End.HOLDER, End.HOLDER) || is(End.HOLDER, End.EXECUTOR);
             case PIECES_WANTED -> from == End.HOLDER;
-            case ACKNOWLEDGED -> is(End.HOLDER, End.ORDERER);
-            case SIGN_ALONE, DEFER_ACKNOWLEDGEMENTS -> is(End.ORDERER, End.HOLDER);
+            case ACKNOWLEDGED, SIGNED_TOGETHER -> is(End.HOLDER, End.ORDERER);
+            case SIGN_ALONE, SIGN_TOGETHER, DEFER_ACKNOWLEDGEMENTS -> is(End.ORDERER, End.HOLDER);
             case FORWARDED -> is(End.HOLDER, End.EXECUTOR);
             case PIECES -> (from == End.HOLDER && to != End.ORDERER) || is(End.EXECUTOR, End.HOLDER);
             case SEALED, WANT_FORWARDING -> is(End.EXECUTOR, End.HOLDER);

@@ -9,7 +9,9 @@ import granary.protocol.batch.Piece;
 import granary.protocol.certificate.Acknowledgement;
 import granary.protocol.certificate.BatchHeader;
 import granary.protocol.certificate.SignedHeader;
+import granary.protocol.codec.LayoutReader;
 import granary.protocol.crypto.Hash;
+import granary.protocol.crypto.Signature;
 import granary.protocol.message.StorageMessage;
 import granary.protocol.message.StorageMessage.Acknowledged;
 import granary.protocol.message.StorageMessage.Forwarded;
@@ -45,6 +47,15 @@ final class StorageWire {
                 out.setAcknowledged(pack(acknowledgement)).setAtHalfPace(atHalfPace);
             case SignAlone(var batches) ->
                 out.setSignAlone(Storage.Batches.newBuilder().addAllBatches(packAll(batches)));
+            case StorageMessage.SignTogether(var request, var batches) ->
+                out.setSignTogether(
+                        pack(layout -> layout.i64(request).u8(batches.size()).each(batches)));
+            case StorageMessage.SignedTogether(var request, var omitted, var signature) ->
+                out.setSignedTogether(pack(layout -> {
+                    layout.i64(request).u8(omitted.size());
+                    omitted.forEach(layout::u8);
+                    layout.put(signature);
+                }));
             case Forwarded(var pieces) ->
                 out.setForwarded(Storage.Forwarded.newBuilder()
                         .addAllPieces(
@@ -85,6 +96,15 @@ final class StorageWire {
             case ACKNOWLEDGED ->
                 new Acknowledged(unpack(in.getAcknowledged(), Acknowledgement::read), in.getAtHalfPace());
             case SIGN_ALONE -> new SignAlone(unpackAll(in.getSignAlone().getBatchesList(), BatchHeader::read));
+            case SIGN_TOGETHER ->
+                unpack(
+                        in.getSignTogether(),
+                        layout -> new StorageMessage.SignTogether(layout.i64(), layout.each(layout.u8(), Hash::read)));
+            case SIGNED_TOGETHER ->
+                unpack(
+                        in.getSignedTogether(),
+                        layout -> new StorageMessage.SignedTogether(
+                                layout.i64(), layout.each(layout.u8(), LayoutReader::u8), Signature.read(layout)));
             case FORWARDED ->
                 new Forwarded(in.getForwarded().getPiecesList().stream()
                         .map(StorageWire::decodeStore)

@@ -9,10 +9,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import granary.protocol.Samples;
 import granary.protocol.certificate.CertificateBuilder.Part;
 import granary.protocol.codec.LayoutReader;
+import granary.protocol.crypto.Ed25519;
 import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.HashDomain;
 import granary.protocol.genesis.Committee;
+import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.MemberId;
+import granary.protocol.genesis.ProtocolVersions;
+import granary.protocol.verify.Fault;
+import granary.protocol.verify.Rejected;
+import granary.protocol.verify.Verifier;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -58,6 +64,21 @@ class CertificateBuilderTest {
         assertThat(built.bytes()).isEqualTo(built.encode().length);
         assertThat(LayoutReader.decode(built.encode(), AvailabilityCertificate::read))
                 .isEqualTo(built);
+    }
+
+    /** Release 0.4 cannot read such a certificate. */
+    @Test
+    void aGroupOfMoreThanAnAcknowledgementIsMalformedBeforeVersionThree() {
+        List<Hash> others = Collections.nCopies(1, Hash.ZERO);
+        List<Integer> names = Collections.nCopies(Acknowledgement.MAX_BATCHES + 1, 0);
+        var forged = Samples.signedBy(Layer.STORAGE, 1, Acknowledgement.held(others));
+        var certificate = new AvailabilityCertificate(
+                List.of(), others, List.of(new AvailabilityCertificate.Group(names, forged)));
+
+        assertThat(IntStream.of(ProtocolVersions.FIRST, ProtocolVersions.THIRD)
+                        .mapToObj(version -> new Verifier(GENESIS.atVersion(version), Ed25519.SCHEME))
+                        .map(verifier -> verifier.storage().certificate(certificate)))
+                .containsExactly(new Rejected<>(Fault.MALFORMED), new Rejected<>(Fault.BAD_SIGNATURE));
     }
 
     @Test

@@ -17,7 +17,8 @@ class DocumentedLimitsTest {
     void anAcknowledgementAndAGroupNameAsManyBatchesAsThePageSays() throws IOException {
         assertThat(number(find("Acknowledgement +SignedHeader\\*u8 \\(1 to (\\d+)\\)"), 1))
                 .isEqualTo(Acknowledgement.MAX_BATCHES);
-        assertThat(number(find("Group +u16 place\\*u8 \\(1 to (\\d+)\\)"), 1)).isEqualTo(Acknowledgement.MAX_BATCHES);
+        assertThat(number(find("Group +u16 place\\*u8 \\(1 to (\\d+)\\)"), 1))
+                .isEqualTo(AvailabilityCertificate.Group.MAX_NAMES);
     }
 
     @Test

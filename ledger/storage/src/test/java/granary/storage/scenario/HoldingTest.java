@@ -18,6 +18,8 @@ import granary.protocol.message.StorageMessage.PieceRequest;
 import granary.protocol.message.StorageMessage.Pieces;
 import granary.protocol.message.StorageMessage.PiecesOffered;
 import granary.protocol.message.StorageMessage.SignAlone;
+import granary.protocol.message.StorageMessage.SignTogether;
+import granary.protocol.message.StorageMessage.SignedTogether;
 import granary.protocol.message.StorageMessage.Store;
 import granary.protocol.verify.Fault;
 import granary.storage.store.BatchKey;
@@ -291,6 +293,34 @@ class HoldingTest {
         }
 
         assertThat(durableWhenSigned).hasSizeGreaterThan(2).containsOnly(true);
+    }
+
+    @Test
+    void aJointSignatureLeavesOutWhatIsUnknownOrNotYetDurableAndHasARate() {
+        HandCut unknown = HandCut.in(layer, new MemberId(2));
+        HandCut syncing = HandCut.in(layer, new MemberId(3));
+        assertThat(batch.isSignedBy(holder)).isTrue();
+        ScriptedMachine orderer = layer.chain.orderers().getLast();
+        var request = new SignTogether(
+                7,
+                List.of(
+                        unknown.header().id(),
+                        batch.header().id(),
+                        syncing.header().id()));
+
+        syncing.sendTo(List.of(holder));
+        IntStream.range(0, 1000).forEach(_ -> orderer.send(holder.id(), request));
+        layer.world.runUntil(() -> !orderer.received(SignedTogether.class).isEmpty());
+        assertThat(syncing.wasSignedBy(holder)).isFalse();
+        layer.world.runFor(50);
+
+        var signature = layer.world
+                .keys()
+                .identity(holder.id())
+                .sign(Acknowledgement.held(List.of(batch.header().id())));
+        assertThat(orderer.received(SignedTogether.class))
+                .startsWith(new SignedTogether(7, List.of(0, 2), signature))
+                .hasSizeLessThan(SignAlone.BURST);
     }
 
     @Test

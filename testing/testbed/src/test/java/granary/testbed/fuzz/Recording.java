@@ -248,6 +248,10 @@ final class Recording implements Observer {
                 new StorageMessage.PiecesWanted(
                         List.of(block.batches().getFirst().id())),
                 new StorageMessage.SignAlone(block.batches()),
+                new StorageMessage.SignTogether(
+                        1, List.of(block.batches().getFirst().id())),
+                new StorageMessage.SignedTogether(
+                        1, List.of(0), block.certificate().batches().getFirst().signature()),
                 new OrderingMessage.BlockRequest(block.digest()),
                 new OrderingMessage.BlockBody(block),
                 new OrderingMessage.CertificatesRequest(1, Long.MAX_VALUE),

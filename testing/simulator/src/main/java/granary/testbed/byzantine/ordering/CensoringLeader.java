@@ -22,6 +22,7 @@ import granary.protocol.message.OrderingMessage.RepeatedProposal;
 import granary.protocol.message.StorageMessage;
 import granary.protocol.message.StorageMessage.Acknowledged;
 import granary.protocol.message.StorageMessage.SignAlone;
+import granary.protocol.message.StorageMessage.SignTogether;
 import granary.testbed.byzantine.plan.LieVariant;
 import granary.testbed.byzantine.support.AdversaryContext;
 import granary.testbed.byzantine.support.BoundedCache;
@@ -78,6 +79,10 @@ public final class CensoringLeader extends ByzantineBehaviour {
                 forger.replace(proposal, context.uses(LieVariant.AHEAD), this::fillWithJunk)
                         .ifPresent(censored -> context.send(to, censored));
                 context.send(context.genesis().storage().nodes(), new SignAlone(List.copyOf(lastHeardOf)));
+                context.send(
+                        context.genesis().storage().nodes(),
+                        new SignTogether(
+                                0, lastHeardOf.stream().map(BatchHeader::id).toList()));
             }
             case Certified _, OpeningProposal _, RepeatedProposal _ -> context.told();
             case Cast(var vote) when forger.hasReplaced(vote.statement()) -> {}

@@ -13,6 +13,7 @@ import granary.protocol.message.StorageMessage.Acknowledged;
 import granary.protocol.message.StorageMessage.Forwarded;
 import granary.protocol.message.StorageMessage.PieceRequest;
 import granary.protocol.message.StorageMessage.Pieces;
+import granary.protocol.message.StorageMessage.SignedTogether;
 import granary.protocol.message.StorageMessage.Store;
 import granary.testbed.byzantine.plan.LieVariant;
 import granary.testbed.byzantine.support.AdversaryContext;
@@ -80,6 +81,16 @@ public final class CorruptingHolder extends ByzantineBehaviour {
                 Signature ofAnother = context.sign(
                         Acknowledgement.held(List.of(Forgery.altered(truth.ids().getFirst()))));
                 context.send(to, new Acknowledged(new Acknowledgement(truth.batches(), truth.holder(), ofAnother)));
+            }
+            case SignedTogether truth
+            when context.uses(LieVariant.BAD_SIGNATURES) && context.random().nextBoolean() -> {
+                context.told();
+                context.send(
+                        to,
+                        new SignedTogether(
+                                truth.request(),
+                                truth.omitted(),
+                                context.sign(Acknowledgement.held(List.of(Hash.ZERO)))));
             }
             default -> context.send(to, message);
         }

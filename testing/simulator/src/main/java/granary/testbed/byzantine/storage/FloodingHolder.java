@@ -9,6 +9,7 @@ import granary.protocol.genesis.Peer;
 import granary.protocol.message.Message;
 import granary.protocol.message.StorageMessage.Forwarded;
 import granary.protocol.message.StorageMessage.SignAlone;
+import granary.protocol.message.StorageMessage.SignTogether;
 import granary.protocol.message.StorageMessage.Store;
 import granary.testbed.byzantine.plan.AttackIntensity;
 import granary.testbed.byzantine.plan.Lie;
@@ -48,7 +49,7 @@ public final class FloodingHolder extends ByzantineBehaviour {
                     >> Math.floorMod(signed.header().id().word1(), 6);
             context.send(context.genesis().ordering().nodes(), Forgery.padded(context, signed, padding));
         }
-        if (!(message instanceof SignAlone)) {
+        if (!(message instanceof SignAlone || message instanceof SignTogether)) {
             context.deliver(sender, message);
         }
     }
