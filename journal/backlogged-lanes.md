@@ -56,7 +56,8 @@ Between the liars' releases, acknowledgements were down to about 11,500 a second
 **The first run on real processes showed no gain,** on a host that withheld 6% of the processors: 621,264 late in a million, and 33 MB/s of acknowledgements against 37. One view in four timed out there, so the ledger was never calm, and nothing above applied.
 Three further changes do not depend on a calm, or make it last.
 
-- Only an orderer that leads within four views asks for lone signatures. In the simulator those requests fell to about 900 a second.
+- Only an orderer that leads within eight views asks for lone signatures. The runs below had four, with which those requests fell to about 900 a second.
+  But a lane of three replicas then waited 1,568 ms in `ScatteredJunkTest`, which allows 1,520. That test has seven orderers, so it cannot tell eight views from no limit.
 - A late or failed view no longer ends the calm, unless the voter did not see the block before it. Nor does one large block alone. A voter that saw a block with batches knows when the next is due, whatever else is late.
 - The test of weight was a client's whole send window, 16,384. It is now four seconds of the reservation if that is less, so a flood is known in a fifth of a second.
 
@@ -65,7 +66,7 @@ These are single simulated runs of the six liars for 9 s, with all processes on 
 | Late in a million; longest wait, s | 22 cores | 24 cores |
 |---|---|---|
 | Before these | 737,525; 6.9 | 680,922; 6.1 |
-| Only the next leaders ask | 632,679; 5.8 | |
+| Only the next five leaders ask | 632,679; 5.8 | |
 | And lateness does not end the calm | 583,229; 4.4 | |
 | And the lower test of weight | | 496,639; 6.1 |
 | And a sync's second batches of all lanes share one acknowledgement (not kept) | | 694,559; 7.4 |

@@ -54,9 +54,9 @@ public final class AcknowledgementDemand {
         return deferred;
     }
 
-    /** Whether its turn is so near that it always has the acknowledgements sent. */
+    /** Whether lone signatures that it asks for now may still be of use in its turn. Every lane needs time for two turns of its own. */
     boolean leadsSoon() {
-        return leadsWithin(VIEWS_AHEAD);
+        return leadsWithin(LEAST_VIEWS_AWAY);
     }
 
     /**
