@@ -52,3 +52,16 @@ At full size, signatures then took 173 ms of an executor's second, where they ha
 ## Checks
 
 `FieldTest` compares each operation with `BigInteger`, with limbs at both bounds and at powers of two, where a rounding ties. [The long fuzz run](../docs/testing.md) took a million claims and 1,000 long batches in each width, and never disagreed with the libraries.
+
+## In a network
+
+One network of 4/4/4 ran two executors of `ce8b353f` beside two with these changes, [the hashing](hashing-in-groups.md) and [the start's](executor-restart-cost.md). All four restarted together, at 6,000 keyed transfers a second among 2 million accounts.
+Its four cores were overloaded at first, and shared with other work, so read the ratios. It saved 748,957 transfers with no violation. Its last root was not judged, because the benchmark had not started these executors.
+
+| | AVX2, before | After | AVX-512, before | After |
+|---|---:|---:|---:|---:|
+| CPU seconds in the first 90 s | 49.5 | 45.1 | 47.7 | 43.6 |
+| Then, the workers' µs a transfer | 26.1 | 20.4 | 20.1 | 17.5 |
+| The loop's, which depend on how many clients chose that executor | 20.5 | 24.5 | 23.4 | 23.5 |
+
+**The target of 14 µs in all is missed.** The workers' fifth is 3 to 6 µs, and the loop and the disk gained nothing that this run shows.
