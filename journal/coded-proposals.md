@@ -22,8 +22,8 @@ So the block after a stall took five to nine round trips, its honest leader miss
 
 A leader cuts a proposal of over 8 kB into one piece for each orderer, of which any f + 1 rebuild it. Each orderer passes its piece on to the others. So no link carries over 4 kB, and the block arrives after two message delays.
 
-- **Pieces are not signed.** Each has a Merkle path, and counts only from the orderer whose piece it is. What they rebuild counts only if it bears the leader's signature on that very block.
-- **A voter also passes on its piece of a large block that came whole.** A notarized block has f + 1 honest voters, so a leader cannot keep it from anybody. Nobody need then relay that parent whole.
+- **Pieces are not signed.** Each has a Merkle path, and counts only from the orderer whose piece it is. What they rebuild is kept, and counts as the proposal only with the leader's signature on that very block.
+- **A voter also passes on its piece of a large block that came whole.** A notarized block has f + 1 honest voters, so a leader cannot keep it from anybody. Nobody need then relay that parent whole. The first version [had two holes](bugs/B2800-a-large-block-could-still-be-hidden.md).
 - **Short links and crowded machines send blocks whole,** since a coded block costs each orderer 58 more messages. So do committees of under ten, and ledgers before version 3. Until an orderer has timed its own turn, it takes the links for short if all turns were quick.
 
 The simulated liars send their own blocks whole, to whom they like, and drop or spoil the pieces of honest leaders.
@@ -38,7 +38,11 @@ These are single runs with `sim --load 15000 --links 40:500 --sites 3 --loss 0.1
 | `hidden-blocks` | 2,632 to **455** | 5,272 to **1,040** | 628,453 to **0** | 478 to 57 |
 | `flood-and-stall` | 5,175 to **838** | 7,264 to **2,198** | 1,000,000 to **25,929** | 603 to 493 |
 
+On young links, with seed 3 and 6 s, the longest wait of `ten-leaders-in-a-row` fell from 2,708 ms to 2,034.
+
+Letting a leader fill its whole certificate after a failed view, since size now matters less, was tried with a switch. It helped none of four attacks, and made two worse.
+
 ## What it costs
 
-On a young connection a block of 8 to 14 kB would have arrived one message delay sooner. A ledger whose members all use their own lanes has such blocks in every tick.
+On a young connection a block of 8 to 14 kB would have arrived one message delay sooner. A ledger whose members all use their own lanes has such blocks all the time, and its simulated median on three sites rose from 322 ms to 347.
 Executors and holders still get blocks whole, but no deadline waits for them.

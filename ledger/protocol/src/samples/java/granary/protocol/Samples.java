@@ -206,7 +206,7 @@ public final class Samples {
                 new OrderingMessage.HistoryRequest(1, 2),
                 new OrderingMessage.History(SEGMENT),
                 new OrderingMessage.ProposalPiece(
-                        7, Hash.ZERO, 100, BATCH.pieces().get(3)),
+                        vote, Hash.ZERO, 100, BATCH.pieces().get(3)),
                 new OrderingMessage.EchoRequest(7),
                 new OrderingMessage.Echo(7, 3, 12, true),
                 new OrderingMessage.StartRequest(0),

@@ -151,7 +151,8 @@ public final class Simplex {
         relay = new ParentRelay(identity, host, timer, deadline, activeViews, tree, voteCollector);
         announcer = new NotarizationAnnouncer(identity, host, timer, deadline, tree);
         collected = new CollectedVotes(identity, host, timer, deadline, tree, activeViews, server);
-        coded = new CodedProposals(identity, host, activeViews, deadline, collected, this::onProposal);
+        coded = new CodedProposals(
+                identity, host, tree, activeViews, deadline, collected, this::onProposal, this::step);
         broadcaster = new VoteBroadcaster(
                 identity, host.network(), voteSigner, tree, activeViews, collected, coded, this::onOwnVote);
         voter = new Voter(

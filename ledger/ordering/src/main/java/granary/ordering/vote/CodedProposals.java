@@ -1,8 +1,10 @@
 package granary.ordering.vote;
 
+import granary.ordering.chain.BlockTree;
 import granary.ordering.view.ActiveViews;
 import granary.ordering.view.ViewDeadline;
 import granary.ordering.view.ViewState;
+import granary.protocol.chain.Vote;
 import granary.protocol.crypto.Hash;
 import granary.protocol.dispersal.ProposalCode;
 import granary.protocol.genesis.Epoch;
@@ -37,16 +39,20 @@ public final class CodedProposals {
     private final ViewDeadline deadline;
     private final CollectedVotes collected;
     private final BiConsumer<NodeId, Proposal> rebuilt;
+    private final Runnable changed;
+    private final BlockTree tree;
     private final ProposalCode code;
     private final boolean isActive;
 
     public CodedProposals(
             NodeIdentity identity,
             Host host,
+            BlockTree tree,
             ActiveViews views,
             ViewDeadline deadline,
             CollectedVotes collected,
-            BiConsumer<NodeId, Proposal> rebuilt) {
+            BiConsumer<NodeId, Proposal> rebuilt,
+            Runnable changed) {
         this.identity = identity;
         self = identity.self();
         this.host = host;
@@ -54,6 +60,8 @@ public final class CodedProposals {
         this.deadline = deadline;
         this.collected = collected;
         this.rebuilt = rebuilt;
+        this.changed = changed;
+        this.tree = tree;
         Epoch epoch = identity.epoch();
         code = new ProposalCode(epoch);
         isActive = epoch.version() >= ProtocolVersions.THIRD && epoch.ordering().faults() >= LEAST_FAULTS;
@@ -77,7 +85,7 @@ public final class CodedProposals {
                 && proposal.block().digest().equals(block)
                 && isWorthCoding(proposal)) {
             ProposalPiece own = code.cut(proposal).get(self.index());
-            if (!own.equals(viewState.relayedPiece)) {
+            if (viewState.relayedPiece == null || !own.isCutLike(viewState.relayedPiece)) {
                 relay(viewState, own);
             }
             viewState.codedBlock = block;
@@ -86,31 +94,40 @@ public final class CodedProposals {
 
     /** A piece counts only from the orderer that it belongs to, or from the leader if it is this node's own. */
     public void onPiece(NodeId sender, ProposalPiece piece) {
-        views.near(piece.view())
-                .filter(viewState -> !viewState.leader.equals(self))
-                .ifPresent(viewState -> {
-                    boolean isOwn = piece.orderer() == self.index();
-                    if (isOwn
-                            ? viewState.relayedPiece != null || !sender.equals(viewState.leader)
-                            : viewState.proposal != null) {
-                        return;
-                    }
-                    if (!isActive || !(isOwn || piece.orderer() == sender.index()) || !code.isWellFormed(piece)) {
-                        host.monitor().blame(sender, Fault.BAD_PIECE);
-                        return;
-                    }
-                    if (isOwn) {
-                        relay(viewState, piece);
-                    }
-                    code.forgetBelow(views.current().view - ActiveViews.WINDOW_VIEWS);
-                    code.add(piece)
-                            .filter(proposal -> proposal.vote().signer() == viewState.leader.index()
-                                    && identity.verifier()
-                                            .ordering()
-                                            .vote(proposal.vote())
-                                            .holds())
-                            .ifPresent(proposal -> rebuilt.accept(viewState.leader, proposal));
-                });
+        ViewState viewState = views.near(piece.view()).orElse(null);
+        boolean isOwn = piece.orderer() == self.index();
+        if (viewState == null
+                || viewState.leader.equals(self)
+                || (isOwn && (viewState.relayedPiece != null || !sender.equals(viewState.leader)))) {
+            return;
+        }
+        if (!isActive || !(isOwn || piece.orderer() == sender.index()) || !code.isWellFormed(piece)) {
+            host.monitor().blame(sender, Fault.BAD_PIECE);
+            return;
+        }
+        if (isOwn) {
+            relay(viewState, piece);
+        }
+        code.forgetBelow(views.current().view - ActiveViews.WINDOW_VIEWS);
+        List<Proposal> candidates = code.add(piece);
+        if (!candidates.isEmpty() && viewState.view > tree.chain().head().view()) {
+            // The block may be notarized whatever its leader has told this node. Honest pieces allow only a few in a
+            // view.
+            tree.pending().hold(candidates.getFirst().block());
+            candidates.stream()
+                    .filter(proposal -> isSignedByLeader(viewState, proposal))
+                    .findFirst()
+                    .ifPresentOrElse(proposal -> rebuilt.accept(viewState.leader, proposal), changed);
+        }
+    }
+
+    /** Others passed the pieces on, so nothing else may count against the leader. */
+    private boolean isSignedByLeader(ViewState viewState, Proposal proposal) {
+        return proposal.vote().signer() == viewState.leader.index()
+                && proposal.vote()
+                        .statement()
+                        .equals(Vote.toNotarize(viewState.view, proposal.block().digest()))
+                && identity.verifier().ordering().vote(proposal.vote()).holds();
     }
 
     private void relay(ViewState viewState, ProposalPiece own) {

@@ -30,6 +30,8 @@ import java.util.Collection;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Ten orderers on long links, of which three may lie. Each batch has a quorum of signatures of its own, so eight make a large block. */
 class CodedProposalsTest {
@@ -55,19 +57,23 @@ class CodedProposalsTest {
         cluster.world
                 .links()
                 .rewrite(envelope -> liars.contains(envelope.from()) && envelope.message() instanceof ProposalPiece sent
-                        ? new ProposalPiece(sent.view(), sent.root(), sent.length(), withOtherData(sent))
+                        ? new ProposalPiece(sent.vote(), sent.root(), sent.length(), withOtherData(sent))
                         : envelope.message());
 
         assertLargeBlockIsOrderedInItsView();
     }
 
     /** The leader's accomplices and four honest voters notarize the block. The next view needs the other three. */
-    @Test
-    void leaderCannotKeepALargeNotarizedBlockFromTheOthers() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void leaderCannotKeepALargeNotarizedBlockFromTheOthers(boolean sendsThemAnother) {
         List<SimNode> leaders = cluster.nextLeaders(10);
         List<SimNode> untold = leaders.subList(1, 4);
         List<SimNode> liars = List.of(leader, leaders.get(8), leaders.get(9));
         liars.forEach(SimNode::markFaulty);
+        if (sendsThemAnother) {
+            untold.forEach(node -> send(leader, node, forgedProposal()));
+        }
         cluster.world.links().drop(envelope -> {
             if (envelope.from() == leader && envelope.carries(ProposalPiece.class) && !untold.contains(envelope.to())) {
                 cluster.world.after(1, () -> send(leader, (SimNode) envelope.to(), proposals.getFirst()));
@@ -86,14 +92,8 @@ class CodedProposalsTest {
     @Test
     void piecesOfAForgedProposalDoNotCountAgainstTheLeader() {
         List<SimNode> others = cluster.nextLeaders(10).subList(1, 10);
-        Block parent = cluster.chain().getLast();
-        Block block = Block.after(
-                parent.header(), view, cluster.world.wallMillis(), parent.certificate(), parent.reservations());
-        Signed<Vote> vote = others.getFirst().identity().signed(Vote.toNotarize(view, block.digest()));
         others.subList(0, 4).forEach(SimNode::markFaulty);
-        List<ProposalPiece> pieces = new ProposalCode(cluster.world.genesis())
-                .cut(new Proposal(
-                        block, new Signed<>(vote.statement(), leader.id().index(), vote.signature())));
+        List<ProposalPiece> pieces = new ProposalCode(cluster.world.genesis()).cut(forgedProposal());
         for (SimNode from : others.subList(0, 4)) {
             others.subList(4, 9)
                     .forEach(to -> send(from, to, pieces.get(from.id().index())));
@@ -101,6 +101,17 @@ class CodedProposalsTest {
         cluster.world.runFor(30);
 
         assertLargeBlockIsOrderedInItsView();
+    }
+
+    @Test
+    void votersCutTheSamePiecesWhicheverSignatureTheLeaderGaveThem() {
+        Proposal one = forgedProposal();
+        var other =
+                new Proposal(one.block(), leader.identity().signed(one.vote().statement()));
+        var code = new ProposalCode(cluster.world.genesis());
+
+        assertThat(code.cut(one).getFirst().root())
+                .isEqualTo(code.cut(other).getFirst().root());
     }
 
     private void assertLargeBlockIsOrderedInItsView() {
@@ -136,6 +147,15 @@ class CodedProposalsTest {
                     ? 0
                     : isLarge ? 400 : 20;
         });
+    }
+
+    /** Returns an empty block of the view, with another orderer's signature in its leader's name. */
+    private Proposal forgedProposal() {
+        Block parent = cluster.chain().getLast();
+        Block block = Block.after(
+                parent.header(), view, cluster.world.wallMillis(), parent.certificate(), parent.reservations());
+        Signed<Vote> vote = cluster.leaderOf(view + 1).identity().signed(Vote.toNotarize(view, block.digest()));
+        return new Proposal(block, new Signed<>(vote.statement(), leader.id().index(), vote.signature()));
     }
 
     private Piece withOtherData(ProposalPiece sent) {

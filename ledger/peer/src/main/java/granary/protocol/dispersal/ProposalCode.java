@@ -4,9 +4,7 @@ import granary.protocol.batch.BatchCode;
 import granary.protocol.batch.Piece;
 import granary.protocol.certificate.AvailabilityCertificate;
 import granary.protocol.chain.Block;
-import granary.protocol.chain.Vote;
 import granary.protocol.codec.LayoutReader;
-import granary.protocol.codec.LayoutWriter;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.HashDomain;
@@ -17,7 +15,6 @@ import granary.protocol.message.OrderingMessage.ProposalPiece;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
-import java.util.Optional;
 import java.util.TreeMap;
 
 /** Erasure-codes a proposal into one piece for each orderer, and rebuilds it from any f + 1. It checks no signature. */
@@ -25,7 +22,7 @@ public final class ProposalCode {
     /** An honest orderer passes on the piece that the leader sent it, and that of the block for which it votes. */
     private static final int MAX_PIECES_OF_ONE_INDEX = 2;
 
-    /** A proposal's header, reservations and vote take less than this beside the certificate. */
+    /** A block's header and reservations take less than this beside the certificate. */
     private static final int MAX_BYTES_BESIDE_CERTIFICATE = 2048;
 
     private final int needed;
@@ -41,13 +38,12 @@ public final class ProposalCode {
         code = new ReedSolomon(needed, total);
     }
 
-    /** Returns the pieces by orderer. All who hold the proposal get the same ones. */
+    /** Returns the pieces by orderer. All who hold the block get the same ones. */
     public List<ProposalPiece> cut(Proposal proposal) {
-        byte[] bytes =
-                new LayoutWriter().put(proposal.block()).put(proposal.vote()).toArray();
+        byte[] bytes = proposal.block().encode();
         BatchCode.Coded coded = BatchCode.commit(bytes, code.encode(bytes));
         return coded.pieces().stream()
-                .map(piece -> new ProposalPiece(proposal.view(), coded.root(), bytes.length, piece))
+                .map(piece -> new ProposalPiece(proposal.vote(), coded.root(), bytes.length, piece))
                 .toList();
     }
 
@@ -60,44 +56,47 @@ public final class ProposalCode {
         return piece.index() < total && piece.path().proves(leaf, piece.index(), total, sent.root());
     }
 
-    /** Keeps a well-formed piece, and returns the proposal if it was the last that was needed. The caller bounds the views. */
-    public Optional<Proposal> add(ProposalPiece sent) {
+    /**
+     * Keeps a well-formed piece. If it was the last that was needed, returns the block with each vote that came with a piece.
+     * Any of those may be false. The caller bounds the views.
+     */
+    public List<Proposal> add(ProposalPiece sent) {
         List<ProposalPiece> kept = byView.computeIfAbsent(sent.view(), _ -> new ArrayList<>());
-        var matching = new ArrayList<Piece>();
-        int ofIndex = 0;
+        var matching = new ArrayList<ProposalPiece>();
+        int ofOrderer = 0;
         for (ProposalPiece other : kept) {
-            boolean matches = other.root().equals(sent.root()) && other.length() == sent.length();
-            if (other.piece().index() == sent.piece().index() && (matches || ++ofIndex == MAX_PIECES_OF_ONE_INDEX)) {
-                return Optional.empty();
+            if (other.orderer() == sent.orderer()
+                    && (other.isCutLike(sent) || ++ofOrderer == MAX_PIECES_OF_ONE_INDEX)) {
+                return List.of();
             }
-            if (matches) {
-                matching.add(other.piece());
+            if (other.isCutLike(sent)) {
+                matching.add(other);
             }
         }
         kept.add(sent);
-        matching.add(sent.piece());
-        return matching.size() == needed ? rebuild(sent, matching) : Optional.empty();
+        matching.add(sent);
+        return matching.size() == needed ? rebuild(matching) : List.of();
     }
 
     public void forgetBelow(long view) {
         byView.headMap(view).clear();
     }
 
-    /** The vote must name this block and view, so that its signature proves that the leader proposed what was rebuilt. */
-    private Optional<Proposal> rebuild(ProposalPiece last, List<Piece> pieces) {
+    private List<Proposal> rebuild(List<ProposalPiece> pieces) {
         byte[] bytes = code.decode(
-                pieces.stream().mapToInt(Piece::index).toArray(),
-                pieces.stream().map(piece -> piece.data().array()).toArray(byte[][]::new),
-                last.length());
+                pieces.stream().mapToInt(ProposalPiece::orderer).toArray(),
+                pieces.stream().map(sent -> sent.piece().data().array()).toArray(byte[][]::new),
+                pieces.getFirst().length());
         try {
-            return Optional.of(LayoutReader.decode(bytes, in -> new Proposal(Block.read(in), Vote.readSigned(in))))
-                    .filter(proposal -> proposal.block().header().view() == last.view()
-                            && proposal.vote()
-                                    .statement()
-                                    .equals(Vote.toNotarize(
-                                            last.view(), proposal.block().digest())));
+            Block block = LayoutReader.decode(bytes, Block::read);
+            return pieces.stream()
+                    .filter(sent -> sent.view() == block.header().view())
+                    .map(ProposalPiece::vote)
+                    .distinct()
+                    .map(vote -> new Proposal(block, vote))
+                    .toList();
         } catch (MalformedException _) {
-            return Optional.empty();
+            return List.of();
         }
     }
 }

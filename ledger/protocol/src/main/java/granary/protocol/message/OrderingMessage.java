@@ -51,12 +51,21 @@ public sealed interface OrderingMessage extends Message {
     /**
      * One orderer's erasure-coded piece of a large {@link Proposal}, from the leader or passed on by that orderer.
      *
+     * @param vote the leader's vote. It is not coded, since a leader could give each voter another signature
      * @param root the root of the Merkle tree over all the pieces
-     * @param length the bytes of the block and the leader's vote
+     * @param length the bytes of the block
      */
-    record ProposalPiece(long view, Hash root, int length, Piece piece) implements OrderingMessage {
+    record ProposalPiece(Signed<Vote> vote, Hash root, int length, Piece piece) implements OrderingMessage {
         public ProposalPiece {
-            MalformedException.require(view > 0 && length > 0, "a piece is of no proposal");
+            MalformedException.require(length > 0, "a piece is of no proposal");
+        }
+
+        public long view() {
+            return vote.statement().view();
+        }
+
+        public boolean isCutLike(ProposalPiece other) {
+            return root.equals(other.root) && length == other.length;
         }
 
         /** Returns the index of the orderer whose piece this is. */

@@ -50,9 +50,9 @@ final class OrderingWire {
                         .setBlock(pack(block))
                         .setVote(pack(vote))
                         .setBaseView(baseView));
-            case ProposalPiece(long view, var root, int length, var piece) ->
+            case ProposalPiece(var vote, var root, int length, var piece) ->
                 out.setProposalPiece(Ordering.ProposalPiece.newBuilder()
-                        .setView(view)
+                        .setVote(pack(vote))
                         .setRoot(pack(root))
                         .setLength(length)
                         .setPiece(pack(piece)));
@@ -130,7 +130,10 @@ final class OrderingWire {
 
     private static ProposalPiece decode(Ordering.ProposalPiece in) {
         return new ProposalPiece(
-                in.getView(), unpack(in.getRoot(), Hash::read), in.getLength(), unpack(in.getPiece(), Piece::read));
+                unpack(in.getVote(), Vote::readSigned),
+                unpack(in.getRoot(), Hash::read),
+                in.getLength(),
+                unpack(in.getPiece(), Piece::read));
     }
 
     private static Echo decode(Ordering.Echo in) {

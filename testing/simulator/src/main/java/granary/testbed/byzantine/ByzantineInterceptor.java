@@ -210,7 +210,7 @@ public final class ByzantineInterceptor<M extends Machine> implements Machine, I
         } else if (own.isPresent()) {
             sendPast(START, epoch.ordering().nodesExcept((NodeId) adversary.self()), own.get());
         } else if (to.size() > 1 && piece.view() % 2 == 0) {
-            sendPast(START, to, new ProposalPiece(piece.view(), piece.root(), piece.length() - 1, piece.piece()));
+            sendPast(START, to, new ProposalPiece(piece.vote(), piece.root(), piece.length() - 1, piece.piece()));
         }
     }
 

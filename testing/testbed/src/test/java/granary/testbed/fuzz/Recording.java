@@ -177,7 +177,10 @@ final class Recording implements Observer {
                 new StorageMessage.WantForwarding(false),
                 new StorageMessage.Sealed(outcomes.seal()),
                 new OrderingMessage.ProposalPiece(
-                        1, Hash.ZERO, 1, last(StorageMessage.Store.class).piece()),
+                        last(OrderingMessage.Proposal.class).vote(),
+                        Hash.ZERO,
+                        1,
+                        last(StorageMessage.Store.class).piece()),
                 new OrderingMessage.EchoRequest(1),
                 new OrderingMessage.Echo(1, 0, 1, false),
                 new ChainMessage.AncestorsRequest(1, 3),

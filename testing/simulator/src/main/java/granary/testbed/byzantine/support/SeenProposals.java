@@ -20,6 +20,6 @@ public final class SeenProposals {
             codeEpoch = epoch.number();
         }
         code.forgetBelow(piece.view() - KEPT_VIEWS);
-        return code.isWellFormed(piece) ? code.add(piece) : Optional.empty();
+        return code.isWellFormed(piece) ? code.add(piece).stream().findFirst() : Optional.empty();
     }
 }
