@@ -1,5 +1,6 @@
 package granary.client;
 
+import granary.client.MachineCalls.Call;
 import granary.client.answer.AccountReading;
 import granary.client.answer.Answer;
 import granary.client.answer.KeyLogReading;
@@ -41,7 +42,6 @@ import granary.protocol.verify.Verifier;
 import granary.runtime.ClientRuntime;
 import granary.runtime.DirectorySource;
 import granary.runtime.HostedClient;
-import granary.runtime.monitor.ThrottledLog;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -50,7 +50,6 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -58,8 +57,6 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
-import org.slf4j.LoggerFactory;
 
 /**
  * The verifying client, through which one member's applications submit transactions and read the ledger. It retries,
@@ -67,24 +64,11 @@ import org.slf4j.LoggerFactory;
  * own, so what a caller chains to it may block.
  */
 public final class GranaryClient implements AutoCloseable {
-    /** A call on the {@link ClientMachine}, which answers exactly once. */
-    private interface Call<T> {
-        void make(ClientMachine machine, long timeoutMillis, Consumer<T> answer);
-    }
-
     private final HostedClient<ClientMachine> hosted;
     private final AtomicReference<Verifier> newest;
     private final ShownFloor floor;
     private final AtomicLong freshReads;
-
-    /** Each open call has an action here, which ends the call if the machine stops first. */
-    private final Set<Runnable> endings;
-
-    private final ThrottledLog log;
-
-    /** What the machine thought of the wall clock when a call last failed, or at any read since. */
-    private final AtomicReference<@Nullable String> clockDoubt;
-
+    private final MachineCalls calls;
     private final List<Consumer<Transaction>> submissionListeners;
     private final boolean readsPresent;
 
@@ -93,9 +77,7 @@ public final class GranaryClient implements AutoCloseable {
         this.hosted = hosted;
         this.floor = floor;
         freshReads = new AtomicLong();
-        endings = ConcurrentHashMap.newKeySet();
-        log = new ThrottledLog(LoggerFactory.getLogger(GranaryClient.class));
-        clockDoubt = new AtomicReference<>();
+        calls = new MachineCalls(hosted, floor);
         submissionListeners = new CopyOnWriteArrayList<>();
         readsPresent = true;
     }
@@ -105,9 +87,7 @@ public final class GranaryClient implements AutoCloseable {
         hosted = viewed.hosted;
         floor = viewed.floor;
         freshReads = viewed.freshReads;
-        endings = viewed.endings;
-        log = viewed.log;
-        clockDoubt = viewed.clockDoubt;
+        calls = viewed.calls;
         submissionListeners = viewed.submissionListeners;
         readsPresent = false;
     }
@@ -141,7 +121,7 @@ public final class GranaryClient implements AutoCloseable {
                                 verifier.in(host.membership().epoch()), member, clientKey, host, entered)),
                 newest,
                 floor);
-        var _ = client.hosted.ended().whenComplete((_, _) -> client.endings.forEach(client::end));
+        var _ = client.hosted.ended().whenComplete((_, _) -> client.calls.endAll());
         return client;
     }
 
@@ -170,7 +150,7 @@ public final class GranaryClient implements AutoCloseable {
      */
     public void submit(Transaction transaction, Duration timeout, Consumer<Answer> listener) {
         submissionListeners.forEach(each -> each.accept(transaction));
-        answered(
+        calls.answered(
                 transaction.key(),
                 timeout,
                 listener,
@@ -188,7 +168,7 @@ public final class GranaryClient implements AutoCloseable {
      */
     public CompletableFuture<Answer> outcome(TransactionKey key, Duration timeout) {
         var future = new CompletableFuture<Answer>();
-        answered(
+        calls.answered(
                 key,
                 timeout,
                 answer -> Thread.startVirtualThread(() -> future.complete(answer)),
@@ -317,7 +297,8 @@ public final class GranaryClient implements AutoCloseable {
         }
         var key = new RecordKey.OfKeyLog(member, log);
         long waitMillis = TimeUnit.MILLISECONDS.convert(wait);
-        return proven(timeout, (machine, millis, answer) -> machine.keyLog(key, from, waitMillis, millis, answer));
+        return calls.proven(
+                timeout, (machine, millis, answer) -> machine.keyLog(key, from, waitMillis, millis, answer));
     }
 
     /**
@@ -350,7 +331,7 @@ public final class GranaryClient implements AutoCloseable {
 
     /** Reads a page of all members' refusals. It times out unless more than a third of the executors give the same. */
     public CompletableFuture<RefusalPage> refusals(RefusalQuery query, Duration timeout) {
-        return proven(timeout, (machine, millis, answer) -> machine.refusals(query, millis, answer));
+        return calls.proven(timeout, (machine, millis, answer) -> machine.refusals(query, millis, answer));
     }
 
     /** Returns the newest epoch whose handover the client has verified. A proof file needs it, to carry the handovers. */
@@ -363,7 +344,7 @@ public final class GranaryClient implements AutoCloseable {
      * have come from retired keys. It times out unless a quorum of storage nodes answers, or blocks go on being made.
      */
     public CompletableFuture<Long> confirmEpoch(Duration timeout) {
-        return proven(timeout, ClientMachine::confirmEpoch);
+        return calls.proven(timeout, ClientMachine::confirmEpoch);
     }
 
     /**
@@ -403,7 +384,8 @@ public final class GranaryClient implements AutoCloseable {
      * until then. If none is at hand the answer is empty at once, and one is fetched for a later call.
      */
     public CompletableFuture<Optional<Tip>> tipSince(long millis) {
-        return proven(Duration.ZERO, (machine, _, answer) -> answer.accept(Optional.of(machine.tipSince(millis))));
+        return calls.proven(
+                Duration.ZERO, (machine, _, answer) -> answer.accept(Optional.of(machine.tipSince(millis))));
     }
 
     /** Returns how many reads of the present state have been proven so far, for all of this client's callers. */
@@ -416,7 +398,7 @@ public final class GranaryClient implements AutoCloseable {
      * begins with this. It times out unless as many executors answer as saving needs.
      */
     public CompletableFuture<Long> raiseFloorToPresent(Duration timeout) {
-        return proven(timeout, ClientMachine::raiseFloorToPresent);
+        return calls.proven(timeout, ClientMachine::raiseFloorToPresent);
     }
 
     /** Returns {@link #atFloor} once this client's floor is as high as a read would make it, so that a task of many reads waits only once. */
@@ -439,10 +421,7 @@ public final class GranaryClient implements AutoCloseable {
 
     /** Says why calls may go unanswered, if the client knows of a cause that waiting will not remove. */
     public Optional<String> obstacle() {
-        return ProtocolVersions.obstacleIn(directory().epoch())
-                .or(hosted.otherReleases()::explanation)
-                .or(hosted::refusal)
-                .or(() -> Optional.ofNullable(clockDoubt.get()));
+        return calls.obstacle();
     }
 
     /** Whether more nodes than may lie do not know this client's key, as after a charter has replaced it. */
@@ -481,19 +460,6 @@ public final class GranaryClient implements AutoCloseable {
         return fresh(timeout, (machine, millis, answer) -> machine.lookup(key, type, millis, answer));
     }
 
-    private void answered(TransactionKey key, Duration timeout, Consumer<Answer> listener, Call<Answer> call) {
-        long timeoutMillis = TimeUnit.MILLISECONDS.convert(timeout);
-        Runnable unknown = () -> listener.accept(new Answer.Unknown(key));
-        ask(
-                unknown,
-                machine -> call.make(machine, timeoutMillis, answer -> {
-                    if (!(answer instanceof Answer.Saved)) {
-                        checkClock(machine);
-                    }
-                    finish(machine, unknown, () -> listener.accept(answer));
-                }));
-    }
-
     private <T> CompletableFuture<T> fresh(Duration timeout, Call<Optional<T>> call) {
         return reading(
                 timeout,
@@ -506,7 +472,7 @@ public final class GranaryClient implements AutoCloseable {
     private <T> CompletableFuture<T> reading(Duration timeout, Call<Optional<T>> call) {
         Call<Optional<T>> atPresent = (machine, millis, answer) -> machine.atPresent(
                 millis, left -> call.make(machine, left, answer), () -> answer.accept(Optional.empty()));
-        return proven(timeout, readsPresent ? atPresent : call);
+        return calls.proven(timeout, readsPresent ? atPresent : call);
     }
 
     /** An executor of an earlier release would not understand the request. */
@@ -514,54 +480,5 @@ public final class GranaryClient implements AutoCloseable {
         long beganNanos = System.nanoTime();
         return requireVersion(ProtocolVersions.THIRD, feature, timeout)
                 .thenCompose(_ -> reading(timeout.minusNanos(System.nanoTime() - beganNanos), call));
-    }
-
-    private <T> CompletableFuture<T> proven(Duration timeout, Call<Optional<T>> call) {
-        var future = new CompletableFuture<T>();
-        long timeoutMillis = TimeUnit.MILLISECONDS.convert(timeout);
-        Runnable unanswered =
-                () -> future.completeExceptionally(new TimeoutException("no executor proved a fresh answer"
-                        + obstacle().map(words -> ". " + words).orElse("")));
-        Consumer<Optional<T>> complete =
-                answer -> Thread.startVirtualThread(() -> answer.ifPresentOrElse(future::complete, unanswered));
-        ask(
-                unanswered,
-                machine -> call.make(machine, timeoutMillis, answer -> {
-                    if (answer.isEmpty() || clockDoubt.get() != null) {
-                        checkClock(machine);
-                    }
-                    finish(machine, unanswered, () -> complete.accept(answer));
-                }));
-        return future;
-    }
-
-    /** An answer has no room for a reason, so the log gets it too. */
-    private void checkClock(ClientMachine machine) {
-        Optional<String> doubt = machine.clockDoubt();
-        clockDoubt.set(doubt.orElse(null));
-        doubt.ifPresent(words -> log.warn("clock", () -> words));
-    }
-
-    private void ask(Runnable ending, Consumer<ClientMachine> query) {
-        endings.add(ending);
-        hosted.post(query);
-        if (hosted.ended().isDone()) {
-            end(ending);
-        }
-    }
-
-    private void end(Runnable ending) {
-        if (endings.remove(ending)) {
-            Thread.startVirtualThread(ending);
-        }
-    }
-
-    private void finish(ClientMachine machine, Runnable ending, Runnable completion) {
-        if (machine.floor() > floor()) {
-            floor.raise(machine.seen());
-        }
-        if (endings.remove(ending)) {
-            completion.run();
-        }
     }
 }
