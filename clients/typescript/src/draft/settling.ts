@@ -3,7 +3,8 @@
 import type { Signer } from '../crypto/ed25519.ts';
 import { wellFormed } from '../errors.ts';
 import type { Answer } from '../gateway/answer.ts';
-import { type CallOptions, type GranaryClient, within } from '../gateway/client.ts';
+import type { GranaryClient } from '../gateway/client.ts';
+import { type CallOptions, within } from '../gateway/deadline.ts';
 import { isSameKey, newTransactionId, type TransactionKey, windowOf } from '../ledger/id.ts';
 import { nameOfTicket } from '../ledger/ticket.ts';
 import { sign, type Transaction } from '../ledger/transaction.ts';

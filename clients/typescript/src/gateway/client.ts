@@ -6,7 +6,6 @@ import { holds, isVerdict, NoAnswerError, ProofError, wellFormed } from '../erro
 import { checkPayment, type PaymentFile, sealsOfPayment } from '../files/payment-file.ts';
 import { AssetId, formatAmount } from '../ledger/asset.ts';
 import { type Entry, entryHash } from '../ledger/entry.ts';
-import type { Epoch } from '../ledger/epoch.ts';
 import type { Genesis } from '../ledger/genesis.ts';
 import { TransactionKey, windowOf } from '../ledger/id.ts';
 import type { HoldId } from '../ledger/operation.ts';
@@ -28,6 +27,7 @@ import { type Return, returnOfFirst } from '../proof/return.ts';
 import { isHistoric } from '../proof/seal.ts';
 import type { Statement } from '../proof/statement.ts';
 import { type Answer, answerIn, requirePresent } from './answer.ts';
+import { type CallOptions, within } from './deadline.ts';
 import { Floor } from './floor.ts';
 import { entriesOf } from './follow.ts';
 import { askAcrossEpochs, fetchHandovers } from './handovers.ts';
@@ -35,17 +35,16 @@ import { type KeyedAnswer, keyedAnswerIn, type TransferOrder } from './keyed-tra
 import { Link, proofIn, type Question, type Reply } from './link.ts';
 import { type PageOptions, pathOfList } from './list-path.ts';
 import { MAX_SEAL_AGE_MILLIS, OrderersTime } from './orderers-time.ts';
+import { PayerScales } from './payer-scales.ts';
 import { type Period, statementIn } from './statement-reply.ts';
 import { type ClientStore, StoredHandovers } from './store.ts';
 
-const USUAL_TIMEOUT_MILLIS = 30_000;
 /** A gateway sends at most 25,000 entries, of about a kilobyte each. */
 const MAX_STATEMENT_BYTES = 48 * 2 ** 20;
 /** A page never splits a block, and so may have 131,072 entries. */
 const MAX_STATEMENT_PAGE_BYTES = 256 * 2 ** 20;
 /** A page of an asset's feed has at most 13,500 entries, and a proof of 5 MB. */
 const MAX_ASSET_PAGE_BYTES = 24 * 2 ** 20;
-const MAX_PAYERS_KEPT = 100_000;
 
 export interface ClientOptions {
   readonly genesis: Genesis;
@@ -63,17 +62,6 @@ export interface ClientOptions {
   readonly now?: () => number;
 }
 
-interface Payer {
-  readonly scale: number;
-  readonly readIn: Epoch;
-}
-
-export interface CallOptions {
-  /** How long to keep trying: 30 s unless given. */
-  readonly timeoutMillis?: number;
-  readonly signal?: AbortSignal;
-}
-
 /**
  * Talks to a gateway, and believes nothing but proofs that lead to the genesis file.
  *
@@ -87,8 +75,7 @@ export class GranaryClient {
   readonly #floor: Floor;
   readonly #now: () => number;
   readonly #orderersTime: OrderersTime;
-  readonly #payers = new Map<bigint, Payer>();
-  readonly #scales = new Map<AssetId, Payer>();
+  readonly #scales = new PayerScales(this);
   readonly #handovers: StoredHandovers;
   readonly #member: number | undefined;
   #mayLackHandover = false;
@@ -142,7 +129,7 @@ export class GranaryClient {
     for (const number of [order.from, order.to, order.amount]) encode(i64, number);
     const member = this.#requireMember();
     return this.#keyed(options, async (signal) => {
-      const { scale } = await this.#payer(order.from, { ...options, signal });
+      const scale = await this.#scales.of(order.from, { ...options, signal });
       const amount = formatAmount(order.amount, scale);
       const { from, to, reference } = order;
       return {
@@ -414,26 +401,6 @@ export class GranaryClient {
     }
   }
 
-  /** Within an epoch a payer's scale never changes. */
-  async #payer(number: bigint, options: CallOptions): Promise<Payer> {
-    const known = this.#payers.get(number);
-    const readIn = this.genesis.epoch;
-    if (known?.readIn === readIn) return known;
-    const { value: account } = await this.account(number, options);
-    wellFormed(account !== undefined, `there is no account ${number}`);
-    const kept = this.#scales.get(account.asset);
-    const scale = kept?.readIn === readIn ? kept.scale : (await this.asset(account.asset, options)).value?.goods.scale;
-    wellFormed(scale !== undefined, `there is no asset ${account.asset}`);
-    if (this.#payers.size >= MAX_PAYERS_KEPT) {
-      this.#payers.clear();
-      this.#scales.clear();
-    }
-    const payer = { scale, readIn };
-    this.#payers.set(number, payer);
-    this.#scales.set(account.asset, payer);
-    return payer;
-  }
-
   async #record<K extends RecordKey>(key: K, about: string, path: string, options?: CallOptions) {
     // A name that the caller got wrong must fail here, and not later as though the gateway had lied.
     encode(RecordKey, key);
@@ -499,23 +466,4 @@ function byProof<T>(verify: (proof: Uint8Array) => T): (reply: Reply) => T | und
 /** A problem's proof is of a record that is missing, and must not be taken for a false page. */
 function unlessProblem<T>(believe: (reply: Reply) => T | undefined): (reply: Reply) => T | undefined {
   return (reply) => (reply.code === undefined ? believe(reply) : undefined);
-}
-
-export async function within<T>(
-  options: CallOptions | undefined,
-  run: (deadline: AbortSignal) => Promise<T>,
-): Promise<T> {
-  const { timeoutMillis = USUAL_TIMEOUT_MILLIS, signal } = options ?? {};
-  const deadline = new AbortController();
-  const end = () => deadline.abort();
-  // A longer delay would overflow the timer, which then fires at once.
-  const timer = setTimeout(end, Math.min(timeoutMillis, 2 ** 31 - 1));
-  if (signal?.aborted) end();
-  signal?.addEventListener('abort', end);
-  try {
-    return await run(deadline.signal);
-  } finally {
-    clearTimeout(timer);
-    signal?.removeEventListener('abort', end);
-  }
 }

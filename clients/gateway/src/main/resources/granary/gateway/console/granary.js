@@ -4474,6 +4474,240 @@ function layOut(heading, words2) {
   ].join("\n");
 }
 
+// src/gateway/deadline.ts
+var USUAL_TIMEOUT_MILLIS = 3e4;
+async function within(options, run) {
+  const { timeoutMillis = USUAL_TIMEOUT_MILLIS, signal } = options ?? {};
+  const deadline = new AbortController();
+  const end = () => deadline.abort();
+  const timer = setTimeout(end, Math.min(timeoutMillis, 2 ** 31 - 1));
+  if (signal?.aborted) end();
+  signal?.addEventListener("abort", end);
+  try {
+    return await run(deadline.signal);
+  } finally {
+    clearTimeout(timer);
+    signal?.removeEventListener("abort", end);
+  }
+}
+
+// src/proof/receipt.ts
+var Outcome = oneOf(
+  "outcome",
+  0,
+  [
+    "settled",
+    "insufficient-funds",
+    "bad-amount",
+    "unknown-account",
+    "same-account",
+    "overflow",
+    "missing-signer",
+    "conflict",
+    "wrong-key",
+    "unknown-origin",
+    "wrong-asset",
+    "unknown-asset",
+    "not-issuer",
+    "account-frozen",
+    "account-closed",
+    "account-in-use",
+    "already-exists",
+    "not-permitted",
+    "unknown-hold",
+    "hold-spent",
+    "hold-expired",
+    "register-full",
+    "not-claimant",
+    "key-taken",
+    "no-consent",
+    "frozen-by-issuer",
+    "over-limit",
+    "ticket-used",
+    "bad-ticket",
+    "tickets-full",
+    "unproven-payment",
+    "over-returned",
+    "payment-too-old",
+    "unbalanced",
+    "wrong-hold"
+  ],
+  { "ticket-used": 27 }
+);
+var LEAVE_THE_ID_UNUSED = [
+  "conflict",
+  "wrong-key",
+  "unknown-origin",
+  "not-claimant",
+  "key-taken"
+];
+function usesId(outcome) {
+  return !LEAVE_THE_ID_UNUSED.includes(outcome);
+}
+function usesTicket(outcome) {
+  return ![...LEAVE_THE_ID_UNUSED, "ticket-used", "bad-ticket", "tickets-full"].includes(outcome);
+}
+var PlainResult = struct({ key: TransactionKey, outcome: Outcome });
+var ResultWords = struct({ origin: i64, high: i64, low: i64, bodyHash: hash, code: u8 });
+var HAS_STEP = 128;
+var NUMBER_BITS = 2n ** 53n - 1n;
+var VARIANT_BITS = 3n << 62n;
+var Result = converted(
+  ResultWords,
+  (words2) => {
+    if (words2.code < HAS_STEP) return decode(PlainResult, encode(ResultWords, words2));
+    const { origin, high, low, bodyHash, code } = words2;
+    const plain = {
+      origin: (origin >> 53n & 1n) << 62n | origin & NUMBER_BITS,
+      high: high & ~0xf000n | 0x7000n,
+      low: BigInt.asIntN(64, low & ~VARIANT_BITS | 1n << 63n),
+      bodyHash,
+      code: code - HAS_STEP
+    };
+    const step = Number((high & 0xf000n) >> 10n | low >> 62n & 3n);
+    wellFormed(step < 32 && plain.code > 0, "no transaction has that step");
+    return {
+      ...decode(PlainResult, encode(ResultWords, plain)),
+      refusedStep: { step, party: Number(origin >> 54n & 1023n) }
+    };
+  },
+  (result) => {
+    const words2 = decode(ResultWords, encode(PlainResult, result));
+    if (result.refusedStep === void 0) return words2;
+    const { origin, high, low, bodyHash, code } = words2;
+    const [step, party] = [BigInt(result.refusedStep.step), BigInt(result.refusedStep.party)];
+    return {
+      origin: BigInt.asIntN(64, party << 54n | origin >> 62n << 53n | origin & NUMBER_BITS),
+      high: high & ~0xf000n | step << 10n & 0xf000n,
+      low: BigInt.asIntN(64, low & ~VARIANT_BITS | step << 62n),
+      bodyHash,
+      code: code + HAS_STEP
+    };
+  }
+);
+var ProvenResult = struct({ result: Result, position: i32, path: Path });
+var Receipt = struct({ proven: ProvenResult, block: ProvenBlock, seal: Seal });
+function checkReceipt(genesis, key, receipt, trail) {
+  const { proven, block, seal, displacement } = receipt;
+  checkSeal(genesis, seal, trail);
+  checkBlock(genesis, seal, block);
+  trail?.(`block ${block.record.height} is in the history under that state`);
+  const root = rootFrom(proven.path, hashOf("leaf", Result, proven.result), proven.position, block.record.results);
+  holds(root === block.record.resultsRoot, "bad-proof");
+  const { opensMillis } = windowOf(proven.result.key.id, genesis.timing);
+  holds(!isAnachronism(genesis, opensMillis, block.record.timeMillis), "bad-proof");
+  trail?.(`the result is at position ${proven.position} of that block`);
+  const { key: shown, outcome } = proven.result;
+  const wrongSubject = "the result is that of another transaction";
+  if (displacement === void 0) {
+    holds(isSameKey(shown, key), "wrong-subject", wrongSubject);
+    trail?.("it is the result of this very transaction");
+    return outcome;
+  }
+  const isOfRival = shown.origin === key.origin && shown.id === key.id && shown.bodyHash !== key.bodyHash && usesId(outcome) && seal.attestation.timeMillis > windowOf(key.id, genesis.timing).closesMillis;
+  holds(isOfRival, "wrong-subject", wrongSubject);
+  trail?.("another transaction used this id, whose window has closed");
+  const epoch = genesis.epochAt(epochOf(seal));
+  checkQuorum(epoch.execution, epoch.bytesToSign("displacement", TransactionKey, key), displacement);
+  trail?.(`${displacement.length} executors signed that this transaction has no result of its own`);
+  return "conflict";
+}
+function checkExpiry(genesis, key, executors, epoch = genesis.epoch) {
+  checkQuorum(epoch.execution, epoch.bytesToSign("absence", TransactionKey, key), executors);
+}
+
+// src/draft/settling.ts
+function draftOutcome(client, draft, options) {
+  return within(options, (signal) => lookUp(client, draft, { ...options, signal }));
+}
+async function submitDraft(client, draft, options) {
+  const first = draft.transaction(draft.keys[0]);
+  if (draft.body.ticket === void 0) return decidedBy(await client.submit(first, options));
+  const { timing } = client.genesis;
+  return sendWhileOpen(client, draft, options, async (ledgerMillis) => {
+    const due = draft.keys.findLast(
+      ({ id }) => windowOf(id, timing).closesMillis - timing.idWindowMillis <= ledgerMillis
+    );
+    return due === void 0 ? first : draft.transaction(due);
+  });
+}
+async function cancelDraft(client, draft, by, options) {
+  const { ticket } = draft.body;
+  wellFormed(ticket !== void 0, "only a draft with a deadline can be called off");
+  return sendWhileOpen(
+    client,
+    draft,
+    options,
+    (ledgerMillis) => sign(
+      client.genesis,
+      { origin: by.origin, operations: [], ticket, id: newTransactionId(ledgerMillis) },
+      ...by.signers
+    )
+  );
+}
+function sendWhileOpen(client, draft, given, dueAt) {
+  return within(given, async (signal) => {
+    const options = { ...given, signal };
+    let ledgerMillis = 0;
+    let outcome = await lookUp(client, draft, options);
+    while (outcome.status === "open") {
+      ledgerMillis = Math.max(ledgerMillis, outcome.timeMillis);
+      if (ledgerMillis > draft.closesMillis) return search(client, draft, options);
+      const answer = await client.submit(await dueAt(ledgerMillis), options);
+      if ("cause" in answer || hasUsedTicket(answer) && isOf(draft, answer.key)) return decidedBy(answer);
+      outcome = await lookUp(client, draft, options);
+      if (answer.status === "refused" && outcome.status === "open") return { ...outcome, obstacle: answer.outcome };
+      ledgerMillis = windowOf(answer.key.id, client.genesis.timing).closesMillis + 1;
+    }
+    return outcome;
+  });
+}
+async function lookUp(client, draft, options) {
+  const { ticket } = draft.body;
+  if (ticket === void 0) return decidedBy(await client.outcome(draft.keys[0], options));
+  try {
+    const { value: use, height, timeMillis } = await client.ticket(nameOfTicket(ticket), options);
+    if (use === void 0) {
+      return timeMillis <= draft.closesMillis ? { status: "open", height, timeMillis } : await search(client, draft, options);
+    }
+    return isOf(draft, use.user) ? decidedBy(await client.outcome(use.user, options)) : { status: "cancelled", by: use.user };
+  } catch (cause) {
+    return { status: "unknown", cause: cause instanceof Error ? cause : new Error(String(cause)) };
+  }
+}
+async function search(client, draft, options) {
+  const own = () => ({ ...options, signal: AbortSignal.any(options.signal ? [options.signal] : []) });
+  const answers = await Promise.all(draft.keys.map((key) => client.outcome(key, own())));
+  const deciding = answers.find(hasUsedTicket) ?? answers.find((answer) => "cause" in answer);
+  return deciding === void 0 ? { status: "expired" } : decidedBy(deciding);
+}
+function isOf(draft, key) {
+  return draft.keys.some((own) => isSameKey(own, key));
+}
+function hasUsedTicket(answer) {
+  return answer.status === "settled" || answer.status === "refused" && usesTicket(answer.outcome);
+}
+function decidedBy(answer) {
+  return answer.status === "invalid" ? { status: "unknown", cause: answer.cause } : answer;
+}
+
+// src/files/file-kind.ts
+var FORMAT2 = /^granary-(receipt|payment|statement|draft|evidence)-\d+$/;
+function fileKindOf(text2) {
+  if (isStatementCsv(text2)) return "statement";
+  let fields3;
+  try {
+    fields3 = JSON.parse(text2);
+  } catch {
+    return "other";
+  }
+  if (typeof fields3?.format === "string") return FORMAT2.exec(fields3.format)?.[1] ?? "other";
+  return fields3?.protocol_version === void 0 ? "other" : "genesis";
+}
+function isStatementCsv(text2) {
+  return /^\uFEFF?row,/.test(text2);
+}
+
 // src/ledger/entry.ts
 var Kind2 = oneOf("kind of entry", 0, [
   "transfer",
@@ -4620,7 +4854,7 @@ function before(entry) {
 }
 
 // src/files/payment-file.ts
-var FORMAT2 = "granary-payment-2";
+var FORMAT3 = "granary-payment-2";
 var PaymentProof = struct({
   // The account's entry before the transaction, if it has one, and then the transaction's own.
   chain: list(i32, Entry),
@@ -4631,7 +4865,7 @@ var PaymentProof = struct({
 });
 function verifyPaymentFile(known, text2) {
   return find((trail) => {
-    const shown = openFile(known, FORMAT2, text2);
+    const shown = openFile(known, FORMAT3, text2);
     const genesis = withCarried(known, objectIn(shown, "proof"));
     const bytes2 = fromHex(textIn(objectIn(shown, "proof"), "payment"));
     const payment = checkPayment(genesis, bytes2, trail);
@@ -4675,7 +4909,7 @@ function checkPayment(genesis, bytes2, trail) {
 }
 function fields(genesis, { id, reference, account, scale: scale2, entries }, proof) {
   return {
-    format: FORMAT2,
+    format: FORMAT3,
     network: genesis.network,
     id,
     outcome: "settled",
@@ -4694,6 +4928,317 @@ function fields(genesis, { id, reference, account, scale: scale2, entries }, pro
       time: instant(entry.timeMillis)
     })),
     proof: { payment: toHex(proof), ...handoversFor(genesis, sealsOfPayment(proof)) }
+  };
+}
+
+// src/ledger/refused-step.ts
+function refusalPlace({ step, party }, operations) {
+  const operation = operations[step];
+  const found = operation && accountsOf(operation)[party];
+  if (found === void 0) return { step };
+  return typeof found === "bigint" ? { step, account: found } : { step, role: found };
+}
+function accountsOf(operation) {
+  switch (operation.type) {
+    case "transfer":
+    case "return":
+      return [operation.from, operation.to];
+    case "define-asset":
+      return [operation.issuer];
+    case "issue":
+      return [operation.to, "issuer"];
+    case "redeem":
+      return [operation.from, "issuer"];
+    case "open-account":
+    case "set-status":
+    case "rekey":
+      return [operation.account];
+    case "place-hold":
+      return [operation.from, operation.to, operation.poster, operation.releaser];
+    case "post-hold":
+    case "release-hold":
+      return ["payer", "payee", "poster", "releaser"];
+    case "set-restricted":
+    case "set-member-consent":
+      return ["issuer"];
+    case "set-account-consent":
+    case "set-issuer-freeze":
+      return [operation.account, "issuer"];
+    case "clear":
+      return [operation.house, ...operation.positions.map(({ account }) => account)];
+  }
+}
+
+// src/files/operation-fields.ts
+function operationFields(operation) {
+  switch (operation.type) {
+    case "define-asset": {
+      const { goods, powers: powers2 = [], ...rest2 } = operation;
+      return { ...rest2, ...goodsFields(goods), ...powers2.length > 0 && { powers: [...powers2] } };
+    }
+    case "open-account":
+    case "rekey":
+      return { ...operation, keys: operation.keys.keys, threshold: BigInt(operation.keys.threshold) };
+    case "place-hold": {
+      const { expiresMillis, ...rest2 } = operation;
+      return expiresMillis === 0n ? rest2 : { ...rest2, expires: instant(expiresMillis) };
+    }
+    case "return": {
+      const { evidence: _, ...rest2 } = operation;
+      return rest2;
+    }
+    case "clear":
+      return { ...operation, positions: operation.positions.map((position) => ({ ...position })) };
+    case "transfer":
+    case "issue":
+    case "redeem":
+    case "set-status":
+    case "post-hold":
+    case "release-hold":
+    case "set-restricted":
+    case "set-member-consent":
+    case "set-account-consent":
+    case "set-issuer-freeze":
+      return operation;
+  }
+}
+function goodsFields(goods) {
+  const scale2 = BigInt(goods.scale);
+  if (goods.type === "currency") return { currency: goods.name, scale: scale2 };
+  const { commodity, grade, measure } = goods;
+  return { commodity, grade, crop_year: BigInt(goods.cropYear), measure, scale: scale2 };
+}
+
+// src/files/receipt-file.ts
+var FORMAT4 = "granary-receipt-2";
+function verifyReceiptFile(known, text2) {
+  return find((trail) => {
+    const shown = openFile(known, FORMAT4, text2);
+    const genesis = withCarried(known, objectIn(shown, "proof"));
+    const proof = (name) => fromHex(textIn(objectIn(shown, "proof"), name));
+    const transaction = Transaction.parse(proof("transaction"));
+    const receipt = {
+      proven: decode(ProvenResult, proof("result")),
+      block: decode(ProvenBlock, proof("block")),
+      seal: decode(Seal, proof("seal")),
+      ..."displacement" in objectIn(shown, "proof") && { displacement: decode(Signatures, proof("displacement")) }
+    };
+    const outcome = checkReceipt(genesis, transaction.key, receipt, trail);
+    transaction.verify(genesis);
+    trail("every signer of the transaction signed it");
+    checkShown(shown, fields2(genesis, transaction, receipt));
+    trail("every field of the file says what the proof shows");
+    const { height, timeMillis } = receipt.block.record;
+    const value = {
+      transaction,
+      outcome,
+      ...placeIn(receipt, transaction),
+      ...cautionOn(outcome, transaction.key.origin),
+      height,
+      position: receipt.proven.position,
+      timeMillis,
+      receipt
+    };
+    return { value, genesis, seals: [receipt.seal] };
+  });
+}
+function writeReceiptFile(genesis, transaction, receipt) {
+  return `${printJson(fields2(genesis, transaction, receipt))}
+`;
+}
+function cautionOn(outcome, origin) {
+  const notOfTheId = (why) => ({
+    caution: `This is not the outcome of the id. ${why}. The payment with this id may have gone through.`
+  });
+  switch (outcome) {
+    case "settled":
+      return {};
+    case "ticket-used":
+    case "bad-ticket":
+    case "tickets-full":
+      return { caution: "This is not the outcome of the draft. Another of its bodies may have gone through." };
+    case "conflict":
+      return notOfTheId("Another body had used the id");
+    case "key-taken":
+      return notOfTheId("Another transaction had used its payment key");
+    case "not-claimant":
+      return notOfTheId("Its claim was not signed by its member, so anybody could have made it");
+    case "wrong-key":
+    case "unknown-origin":
+      return notOfTheId("This body was not signed for its origin, so anybody could have made it");
+    default:
+      return {
+        caution: `This is the outcome of the id under origin ${origin} only. The same payment may have gone through under another origin. Check that the origin and the body hash are those of your payment.`
+      };
+  }
+}
+function placeIn({ proven, displacement }, { body }) {
+  const { refusedStep } = proven.result;
+  return displacement === void 0 && refusedStep ? refusalPlace(refusedStep, body.operations) : void 0;
+}
+function fields2(genesis, transaction, receipt) {
+  const { proven, block, seal, displacement } = receipt;
+  const { key } = transaction;
+  const isOwn = displacement === void 0;
+  const place = placeIn(receipt, transaction);
+  const outcome = isOwn ? proven.result.outcome : "conflict";
+  return {
+    format: FORMAT4,
+    network: genesis.network,
+    id: key.id,
+    origin: key.origin,
+    outcome: outcome === "settled" ? outcome : `refused:${outcome}`,
+    ...place && { ...place, step: BigInt(place.step) },
+    ...cautionOn(outcome, key.origin),
+    height: BigInt(block.record.height),
+    position: BigInt(proven.position),
+    time: instant(block.record.timeMillis),
+    operations: transaction.body.operations.map(operationFields),
+    reference: transaction.body.reference,
+    body_hash: key.bodyHash,
+    signers: transaction.body.signers,
+    ...isOwn ? {} : { id_used_by: proven.result.key.bodyHash },
+    sealed_height: BigInt(seal.attestation.height),
+    state_root: seal.attestation.stateRoot,
+    proof: {
+      transaction: toHex(transaction.bytes),
+      result: toHex(encode(ProvenResult, proven)),
+      block: toHex(encode(ProvenBlock, block)),
+      seal: toHex(encode(Seal, seal)),
+      ...displacement && { displacement: toHex(encode(Signatures, displacement)) },
+      ...handoversFor(genesis, [seal])
+    }
+  };
+}
+
+// src/files/statement-file.ts
+var FORMAT5 = "granary-statement-1";
+var CSV_HEADER = "row,account,asset,time,sequence,kind,counterparty,amount,held_amount,balance,held,height,position,origin,id,body_hash,step,reference,proof";
+var COLUMNS = CSV_HEADER.split(",");
+var HANDOVER_ROW = `handover${",".repeat(COLUMNS.length - 1)}0x`;
+function verifyStatementFile(known, text2) {
+  return find((trail) => {
+    const lines = isStatementCsv(text2) ? linesOf(text2).filter((line) => !line.startsWith(HANDOVER_ROW)) : void 0;
+    const shown = lines ?? openFile(known, FORMAT5, text2);
+    const genesis = Array.isArray(shown) ? known.withHandovers(handoversInCsv(text2)) : withCarried(known, objectIn(shown, "proof"));
+    const proof = Array.isArray(shown) ? proofInCsv(shown) : proofInJson(shown);
+    const statement = checkStatement(genesis, proof, trail);
+    if (Array.isArray(shown)) checkCsv(shown, csvLines(statement, proof));
+    else checkShown(shown, jsonFields(genesis, statement, proof));
+    trail("every field of the file says what the proof shows");
+    return { value: { ...statement, height: proof.account.seal.attestation.height }, genesis, seals: sealsOf(proof) };
+  });
+}
+function writeStatementFile(genesis, proof, format) {
+  const decoded = decode(StatementProof, proof);
+  const statement = checkStatement(genesis, decoded);
+  return format === "csv" ? `${[...csvLines(statement, decoded), ...handoverRows(genesis, decoded)].join("\r\n")}\r
+` : `${printJson(jsonFields(genesis, statement, decoded))}
+`;
+}
+function linesOf(text2) {
+  return text2.trim().split(/\r\n|\r|\n/);
+}
+function handoverRows(genesis, proof) {
+  const cells = handoversFor(genesis, sealsOf(proof)).handovers?.join("").match(/.{1,32000}/g);
+  return (cells ?? []).map((digits) => HANDOVER_ROW + digits);
+}
+function handoversInCsv(text2) {
+  const cells = linesOf(text2).flatMap((line) => line.startsWith(HANDOVER_ROW) ? line.slice(HANDOVER_ROW.length) : []);
+  return decode(rest(Handover), fromHex(cells.join(""))).map((handover) => toHex(encode(Handover, handover)));
+}
+function proofInJson(file) {
+  return decode(StatementProof, fromHex(textIn(objectIn(file, "proof"), "statement")));
+}
+function jsonFields(genesis, statement, proof) {
+  const { account, scale: scale2 } = statement;
+  return {
+    format: FORMAT5,
+    network: genesis.network,
+    account: account.number,
+    member: BigInt(account.member),
+    asset: account.asset,
+    scale: BigInt(scale2),
+    from: instant(statement.fromMillis),
+    to: instant(statement.toMillis),
+    sealed_height: BigInt(proof.account.seal.attestation.height),
+    opening: positionFields(statement.opening, scale2),
+    closing: positionFields(statement.closing, scale2),
+    entries: statement.entries.map((entry) => entryFields(entry, scale2)),
+    proof: { statement: toHex(encode(StatementProof, proof)), ...handoversFor(genesis, sealsOf(proof)) }
+  };
+}
+function proofInCsv(lines) {
+  const cells = lines.slice(1).map((line) => line.slice(line.lastIndexOf(",") + 1)).filter((cell) => cell !== "");
+  const read = (layout, cell = "") => {
+    wellFormed(cell.startsWith("0x"), "a proof is missing, or does not begin with 0x");
+    return decode(layout, fromHex(cell.slice(2)));
+  };
+  return { ...read(StatementProof, cells.pop()), chain: cells.map((cell) => read(Entry, cell)) };
+}
+function csvLines(statement, proof) {
+  const { account, scale: scale2, entries } = statement;
+  const cell = (layout, value) => `0x${toHex(encode(layout, value))}`;
+  const line = (row, fields3) => {
+    const all = { row, account: account.number, asset: account.asset, ...fields3 };
+    return COLUMNS.map((column) => all[column] ?? "").join(",");
+  };
+  const boundary = (millis, position) => ({
+    time: instant(millis),
+    ...positionFields(position, scale2)
+  });
+  const earlier = proof.chain.length > entries.length ? proof.chain[0] : void 0;
+  return [
+    CSV_HEADER,
+    line("opening", {
+      ...boundary(statement.fromMillis, statement.opening),
+      proof: earlier ? cell(Entry, earlier) : ""
+    }),
+    ...entries.map(
+      (entry) => line("entry", { ...entryFields(entry, scale2), reference: csvCell(entry.reference), proof: cell(Entry, entry) })
+    ),
+    line("closing", {
+      ...boundary(statement.toMillis, statement.closing),
+      proof: cell(StatementProof, { ...proof, chain: [] })
+    })
+  ];
+}
+function csvCell(text2) {
+  const inert = text2.replace(/(^|;)(?=[ "]*[-=+@'－＝＋＠])/g, "$1'");
+  return /[,"]/.test(inert) ? `"${inert.replaceAll('"', '""')}"` : inert;
+}
+function cellsOf(line) {
+  const cells = line.split(",");
+  const at = COLUMNS.indexOf("reference");
+  return cells.length <= COLUMNS.length ? cells : [...cells.slice(0, at), cells.slice(at, -1).join(","), ...cells.slice(-1)];
+}
+function checkCsv(shown, proven) {
+  const row = (line = "") => Object.fromEntries(cellsOf(line).map((cell, at) => [COLUMNS[at] ?? at + 1, cell]));
+  holds(shown.length === proven.length, "misreported", "its rows are not those that the proof shows");
+  shown.forEach((line, at) => {
+    if (line !== proven[at]) checkShown(row(line), row(proven[at]), `line ${at + 1}`);
+  });
+}
+function positionFields({ balance, held }, scale2) {
+  return { balance: formatAmount(balance, scale2), held: formatAmount(held, scale2) };
+}
+function entryFields(entry, scale2) {
+  return {
+    time: instant(entry.timeMillis),
+    sequence: BigInt(entry.sequence),
+    kind: entry.kind,
+    counterparty: entry.counterparty === -1n ? null : entry.counterparty,
+    amount: formatAmount(entry.amount, scale2),
+    held_amount: formatAmount(entry.heldAmount, scale2),
+    ...positionFields(entry, scale2),
+    height: BigInt(entry.height),
+    position: entry.position === -1 ? null : BigInt(entry.position),
+    origin: entry.transaction.origin.toString(),
+    id: entry.transaction.id,
+    body_hash: entry.transaction.bodyHash,
+    step: BigInt(entry.step),
+    reference: entry.reference,
+    ...linkOf(entry)
   };
 }
 
@@ -4935,169 +5480,6 @@ function returnOfFirst(genesis, page, account, amount) {
       }))
     }
   };
-}
-
-// src/ledger/refused-step.ts
-function refusalPlace({ step, party }, operations) {
-  const operation = operations[step];
-  const found = operation && accountsOf(operation)[party];
-  if (found === void 0) return { step };
-  return typeof found === "bigint" ? { step, account: found } : { step, role: found };
-}
-function accountsOf(operation) {
-  switch (operation.type) {
-    case "transfer":
-    case "return":
-      return [operation.from, operation.to];
-    case "define-asset":
-      return [operation.issuer];
-    case "issue":
-      return [operation.to, "issuer"];
-    case "redeem":
-      return [operation.from, "issuer"];
-    case "open-account":
-    case "set-status":
-    case "rekey":
-      return [operation.account];
-    case "place-hold":
-      return [operation.from, operation.to, operation.poster, operation.releaser];
-    case "post-hold":
-    case "release-hold":
-      return ["payer", "payee", "poster", "releaser"];
-    case "set-restricted":
-    case "set-member-consent":
-      return ["issuer"];
-    case "set-account-consent":
-    case "set-issuer-freeze":
-      return [operation.account, "issuer"];
-    case "clear":
-      return [operation.house, ...operation.positions.map(({ account }) => account)];
-  }
-}
-
-// src/proof/receipt.ts
-var Outcome = oneOf(
-  "outcome",
-  0,
-  [
-    "settled",
-    "insufficient-funds",
-    "bad-amount",
-    "unknown-account",
-    "same-account",
-    "overflow",
-    "missing-signer",
-    "conflict",
-    "wrong-key",
-    "unknown-origin",
-    "wrong-asset",
-    "unknown-asset",
-    "not-issuer",
-    "account-frozen",
-    "account-closed",
-    "account-in-use",
-    "already-exists",
-    "not-permitted",
-    "unknown-hold",
-    "hold-spent",
-    "hold-expired",
-    "register-full",
-    "not-claimant",
-    "key-taken",
-    "no-consent",
-    "frozen-by-issuer",
-    "over-limit",
-    "ticket-used",
-    "bad-ticket",
-    "tickets-full",
-    "unproven-payment",
-    "over-returned",
-    "payment-too-old",
-    "unbalanced",
-    "wrong-hold"
-  ],
-  { "ticket-used": 27 }
-);
-var LEAVE_THE_ID_UNUSED = [
-  "conflict",
-  "wrong-key",
-  "unknown-origin",
-  "not-claimant",
-  "key-taken"
-];
-function usesId(outcome) {
-  return !LEAVE_THE_ID_UNUSED.includes(outcome);
-}
-function usesTicket(outcome) {
-  return ![...LEAVE_THE_ID_UNUSED, "ticket-used", "bad-ticket", "tickets-full"].includes(outcome);
-}
-var PlainResult = struct({ key: TransactionKey, outcome: Outcome });
-var ResultWords = struct({ origin: i64, high: i64, low: i64, bodyHash: hash, code: u8 });
-var HAS_STEP = 128;
-var NUMBER_BITS = 2n ** 53n - 1n;
-var VARIANT_BITS = 3n << 62n;
-var Result = converted(
-  ResultWords,
-  (words2) => {
-    if (words2.code < HAS_STEP) return decode(PlainResult, encode(ResultWords, words2));
-    const { origin, high, low, bodyHash, code } = words2;
-    const plain = {
-      origin: (origin >> 53n & 1n) << 62n | origin & NUMBER_BITS,
-      high: high & ~0xf000n | 0x7000n,
-      low: BigInt.asIntN(64, low & ~VARIANT_BITS | 1n << 63n),
-      bodyHash,
-      code: code - HAS_STEP
-    };
-    const step = Number((high & 0xf000n) >> 10n | low >> 62n & 3n);
-    wellFormed(step < 32 && plain.code > 0, "no transaction has that step");
-    return {
-      ...decode(PlainResult, encode(ResultWords, plain)),
-      refusedStep: { step, party: Number(origin >> 54n & 1023n) }
-    };
-  },
-  (result) => {
-    const words2 = decode(ResultWords, encode(PlainResult, result));
-    if (result.refusedStep === void 0) return words2;
-    const { origin, high, low, bodyHash, code } = words2;
-    const [step, party] = [BigInt(result.refusedStep.step), BigInt(result.refusedStep.party)];
-    return {
-      origin: BigInt.asIntN(64, party << 54n | origin >> 62n << 53n | origin & NUMBER_BITS),
-      high: high & ~0xf000n | step << 10n & 0xf000n,
-      low: BigInt.asIntN(64, low & ~VARIANT_BITS | step << 62n),
-      bodyHash,
-      code: code + HAS_STEP
-    };
-  }
-);
-var ProvenResult = struct({ result: Result, position: i32, path: Path });
-var Receipt = struct({ proven: ProvenResult, block: ProvenBlock, seal: Seal });
-function checkReceipt(genesis, key, receipt, trail) {
-  const { proven, block, seal, displacement } = receipt;
-  checkSeal(genesis, seal, trail);
-  checkBlock(genesis, seal, block);
-  trail?.(`block ${block.record.height} is in the history under that state`);
-  const root = rootFrom(proven.path, hashOf("leaf", Result, proven.result), proven.position, block.record.results);
-  holds(root === block.record.resultsRoot, "bad-proof");
-  const { opensMillis } = windowOf(proven.result.key.id, genesis.timing);
-  holds(!isAnachronism(genesis, opensMillis, block.record.timeMillis), "bad-proof");
-  trail?.(`the result is at position ${proven.position} of that block`);
-  const { key: shown, outcome } = proven.result;
-  const wrongSubject = "the result is that of another transaction";
-  if (displacement === void 0) {
-    holds(isSameKey(shown, key), "wrong-subject", wrongSubject);
-    trail?.("it is the result of this very transaction");
-    return outcome;
-  }
-  const isOfRival = shown.origin === key.origin && shown.id === key.id && shown.bodyHash !== key.bodyHash && usesId(outcome) && seal.attestation.timeMillis > windowOf(key.id, genesis.timing).closesMillis;
-  holds(isOfRival, "wrong-subject", wrongSubject);
-  trail?.("another transaction used this id, whose window has closed");
-  const epoch = genesis.epochAt(epochOf(seal));
-  checkQuorum(epoch.execution, epoch.bytesToSign("displacement", TransactionKey, key), displacement);
-  trail?.(`${displacement.length} executors signed that this transaction has no result of its own`);
-  return "conflict";
-}
-function checkExpiry(genesis, key, executors, epoch = genesis.epoch) {
-  checkQuorum(epoch.execution, epoch.bytesToSign("absence", TransactionKey, key), executors);
 }
 
 // src/gateway/transport.ts
@@ -5484,6 +5866,36 @@ var OrderersTime = class {
   }
 };
 
+// src/gateway/payer-scales.ts
+var MAX_PAYERS_KEPT = 1e5;
+var PayerScales = class {
+  #client;
+  #payers = /* @__PURE__ */ new Map();
+  #scales = /* @__PURE__ */ new Map();
+  constructor(client) {
+    this.#client = client;
+  }
+  /** Within an epoch a payer's scale never changes. */
+  async of(number, options) {
+    const known = this.#payers.get(number);
+    const readIn = this.#client.genesis.epoch;
+    if (known?.readIn === readIn) return known.scale;
+    const { value: account } = await this.#client.account(number, options);
+    wellFormed(account !== void 0, `there is no account ${number}`);
+    const kept = this.#scales.get(account.asset);
+    const scale2 = kept?.readIn === readIn ? kept.scale : (await this.#client.asset(account.asset, options)).value?.goods.scale;
+    wellFormed(scale2 !== void 0, `there is no asset ${account.asset}`);
+    if (this.#payers.size >= MAX_PAYERS_KEPT) {
+      this.#payers.clear();
+      this.#scales.clear();
+    }
+    const payer = { scale: scale2, readIn };
+    this.#payers.set(number, payer);
+    this.#scales.set(account.asset, payer);
+    return scale2;
+  }
+};
+
 // src/gateway/statement-reply.ts
 function statementIn(genesis, number, period, reply) {
   const statement = reply.proof?.statement;
@@ -5539,19 +5951,16 @@ var StoredHandovers = class {
 };
 
 // src/gateway/client.ts
-var USUAL_TIMEOUT_MILLIS = 3e4;
 var MAX_STATEMENT_BYTES = 48 * 2 ** 20;
 var MAX_STATEMENT_PAGE_BYTES = 256 * 2 ** 20;
 var MAX_ASSET_PAGE_BYTES = 24 * 2 ** 20;
-var MAX_PAYERS_KEPT = 1e5;
 var GranaryClient = class {
   genesis;
   #link;
   #floor;
   #now;
   #orderersTime;
-  #payers = /* @__PURE__ */ new Map();
-  #scales = /* @__PURE__ */ new Map();
+  #scales = new PayerScales(this);
   #handovers;
   #member;
   #mayLackHandover = false;
@@ -5599,7 +6008,7 @@ var GranaryClient = class {
     for (const number of [order.from, order.to, order.amount]) encode(i64, number);
     const member = this.#requireMember();
     return this.#keyed(options, async (signal) => {
-      const { scale: scale2 } = await this.#payer(order.from, { ...options, signal });
+      const scale2 = await this.#scales.of(order.from, { ...options, signal });
       const amount = formatAmount(order.amount, scale2);
       const { from, to, reference } = order;
       return {
@@ -5822,25 +6231,6 @@ var GranaryClient = class {
       return { status: "unknown", cause: cause instanceof Error ? cause : new Error(String(cause)) };
     }
   }
-  /** Within an epoch a payer's scale never changes. */
-  async #payer(number, options) {
-    const known = this.#payers.get(number);
-    const readIn = this.genesis.epoch;
-    if (known?.readIn === readIn) return known;
-    const { value: account } = await this.account(number, options);
-    wellFormed(account !== void 0, `there is no account ${number}`);
-    const kept = this.#scales.get(account.asset);
-    const scale2 = kept?.readIn === readIn ? kept.scale : (await this.asset(account.asset, options)).value?.goods.scale;
-    wellFormed(scale2 !== void 0, `there is no asset ${account.asset}`);
-    if (this.#payers.size >= MAX_PAYERS_KEPT) {
-      this.#payers.clear();
-      this.#scales.clear();
-    }
-    const payer = { scale: scale2, readIn };
-    this.#payers.set(number, payer);
-    this.#scales.set(account.asset, payer);
-    return payer;
-  }
   async #record(key, about, path, options) {
     encode(RecordKey, key);
     return this.#read(
@@ -5887,385 +6277,6 @@ function byProof(verify) {
 }
 function unlessProblem(believe) {
   return (reply) => reply.code === void 0 ? believe(reply) : void 0;
-}
-async function within(options, run) {
-  const { timeoutMillis = USUAL_TIMEOUT_MILLIS, signal } = options ?? {};
-  const deadline = new AbortController();
-  const end = () => deadline.abort();
-  const timer = setTimeout(end, Math.min(timeoutMillis, 2 ** 31 - 1));
-  if (signal?.aborted) end();
-  signal?.addEventListener("abort", end);
-  try {
-    return await run(deadline.signal);
-  } finally {
-    clearTimeout(timer);
-    signal?.removeEventListener("abort", end);
-  }
-}
-
-// src/draft/settling.ts
-function draftOutcome(client, draft, options) {
-  return within(options, (signal) => lookUp(client, draft, { ...options, signal }));
-}
-async function submitDraft(client, draft, options) {
-  const first = draft.transaction(draft.keys[0]);
-  if (draft.body.ticket === void 0) return decidedBy(await client.submit(first, options));
-  const { timing } = client.genesis;
-  return sendWhileOpen(client, draft, options, async (ledgerMillis) => {
-    const due = draft.keys.findLast(
-      ({ id }) => windowOf(id, timing).closesMillis - timing.idWindowMillis <= ledgerMillis
-    );
-    return due === void 0 ? first : draft.transaction(due);
-  });
-}
-async function cancelDraft(client, draft, by, options) {
-  const { ticket } = draft.body;
-  wellFormed(ticket !== void 0, "only a draft with a deadline can be called off");
-  return sendWhileOpen(
-    client,
-    draft,
-    options,
-    (ledgerMillis) => sign(
-      client.genesis,
-      { origin: by.origin, operations: [], ticket, id: newTransactionId(ledgerMillis) },
-      ...by.signers
-    )
-  );
-}
-function sendWhileOpen(client, draft, given, dueAt) {
-  return within(given, async (signal) => {
-    const options = { ...given, signal };
-    let ledgerMillis = 0;
-    let outcome = await lookUp(client, draft, options);
-    while (outcome.status === "open") {
-      ledgerMillis = Math.max(ledgerMillis, outcome.timeMillis);
-      if (ledgerMillis > draft.closesMillis) return search(client, draft, options);
-      const answer = await client.submit(await dueAt(ledgerMillis), options);
-      if ("cause" in answer || hasUsedTicket(answer) && isOf(draft, answer.key)) return decidedBy(answer);
-      outcome = await lookUp(client, draft, options);
-      if (answer.status === "refused" && outcome.status === "open") return { ...outcome, obstacle: answer.outcome };
-      ledgerMillis = windowOf(answer.key.id, client.genesis.timing).closesMillis + 1;
-    }
-    return outcome;
-  });
-}
-async function lookUp(client, draft, options) {
-  const { ticket } = draft.body;
-  if (ticket === void 0) return decidedBy(await client.outcome(draft.keys[0], options));
-  try {
-    const { value: use, height, timeMillis } = await client.ticket(nameOfTicket(ticket), options);
-    if (use === void 0) {
-      return timeMillis <= draft.closesMillis ? { status: "open", height, timeMillis } : await search(client, draft, options);
-    }
-    return isOf(draft, use.user) ? decidedBy(await client.outcome(use.user, options)) : { status: "cancelled", by: use.user };
-  } catch (cause) {
-    return { status: "unknown", cause: cause instanceof Error ? cause : new Error(String(cause)) };
-  }
-}
-async function search(client, draft, options) {
-  const own = () => ({ ...options, signal: AbortSignal.any(options.signal ? [options.signal] : []) });
-  const answers = await Promise.all(draft.keys.map((key) => client.outcome(key, own())));
-  const deciding = answers.find(hasUsedTicket) ?? answers.find((answer) => "cause" in answer);
-  return deciding === void 0 ? { status: "expired" } : decidedBy(deciding);
-}
-function isOf(draft, key) {
-  return draft.keys.some((own) => isSameKey(own, key));
-}
-function hasUsedTicket(answer) {
-  return answer.status === "settled" || answer.status === "refused" && usesTicket(answer.outcome);
-}
-function decidedBy(answer) {
-  return answer.status === "invalid" ? { status: "unknown", cause: answer.cause } : answer;
-}
-
-// src/files/file-kind.ts
-var FORMAT3 = /^granary-(receipt|payment|statement|draft|evidence)-\d+$/;
-function fileKindOf(text2) {
-  if (isStatementCsv(text2)) return "statement";
-  let fields3;
-  try {
-    fields3 = JSON.parse(text2);
-  } catch {
-    return "other";
-  }
-  if (typeof fields3?.format === "string") return FORMAT3.exec(fields3.format)?.[1] ?? "other";
-  return fields3?.protocol_version === void 0 ? "other" : "genesis";
-}
-function isStatementCsv(text2) {
-  return /^\uFEFF?row,/.test(text2);
-}
-
-// src/files/operation-fields.ts
-function operationFields(operation) {
-  switch (operation.type) {
-    case "define-asset": {
-      const { goods, powers: powers2 = [], ...rest2 } = operation;
-      return { ...rest2, ...goodsFields(goods), ...powers2.length > 0 && { powers: [...powers2] } };
-    }
-    case "open-account":
-    case "rekey":
-      return { ...operation, keys: operation.keys.keys, threshold: BigInt(operation.keys.threshold) };
-    case "place-hold": {
-      const { expiresMillis, ...rest2 } = operation;
-      return expiresMillis === 0n ? rest2 : { ...rest2, expires: instant(expiresMillis) };
-    }
-    case "return": {
-      const { evidence: _, ...rest2 } = operation;
-      return rest2;
-    }
-    case "clear":
-      return { ...operation, positions: operation.positions.map((position) => ({ ...position })) };
-    case "transfer":
-    case "issue":
-    case "redeem":
-    case "set-status":
-    case "post-hold":
-    case "release-hold":
-    case "set-restricted":
-    case "set-member-consent":
-    case "set-account-consent":
-    case "set-issuer-freeze":
-      return operation;
-  }
-}
-function goodsFields(goods) {
-  const scale2 = BigInt(goods.scale);
-  if (goods.type === "currency") return { currency: goods.name, scale: scale2 };
-  const { commodity, grade, measure } = goods;
-  return { commodity, grade, crop_year: BigInt(goods.cropYear), measure, scale: scale2 };
-}
-
-// src/files/receipt-file.ts
-var FORMAT4 = "granary-receipt-2";
-function verifyReceiptFile(known, text2) {
-  return find((trail) => {
-    const shown = openFile(known, FORMAT4, text2);
-    const genesis = withCarried(known, objectIn(shown, "proof"));
-    const proof = (name) => fromHex(textIn(objectIn(shown, "proof"), name));
-    const transaction = Transaction.parse(proof("transaction"));
-    const receipt = {
-      proven: decode(ProvenResult, proof("result")),
-      block: decode(ProvenBlock, proof("block")),
-      seal: decode(Seal, proof("seal")),
-      ..."displacement" in objectIn(shown, "proof") && { displacement: decode(Signatures, proof("displacement")) }
-    };
-    const outcome = checkReceipt(genesis, transaction.key, receipt, trail);
-    transaction.verify(genesis);
-    trail("every signer of the transaction signed it");
-    checkShown(shown, fields2(genesis, transaction, receipt));
-    trail("every field of the file says what the proof shows");
-    const { height, timeMillis } = receipt.block.record;
-    const value = {
-      transaction,
-      outcome,
-      ...placeIn(receipt, transaction),
-      ...cautionOn(outcome, transaction.key.origin),
-      height,
-      position: receipt.proven.position,
-      timeMillis,
-      receipt
-    };
-    return { value, genesis, seals: [receipt.seal] };
-  });
-}
-function writeReceiptFile(genesis, transaction, receipt) {
-  return `${printJson(fields2(genesis, transaction, receipt))}
-`;
-}
-function cautionOn(outcome, origin) {
-  const notOfTheId = (why) => ({
-    caution: `This is not the outcome of the id. ${why}. The payment with this id may have gone through.`
-  });
-  switch (outcome) {
-    case "settled":
-      return {};
-    case "ticket-used":
-    case "bad-ticket":
-    case "tickets-full":
-      return { caution: "This is not the outcome of the draft. Another of its bodies may have gone through." };
-    case "conflict":
-      return notOfTheId("Another body had used the id");
-    case "key-taken":
-      return notOfTheId("Another transaction had used its payment key");
-    case "not-claimant":
-      return notOfTheId("Its claim was not signed by its member, so anybody could have made it");
-    case "wrong-key":
-    case "unknown-origin":
-      return notOfTheId("This body was not signed for its origin, so anybody could have made it");
-    default:
-      return {
-        caution: `This is the outcome of the id under origin ${origin} only. The same payment may have gone through under another origin. Check that the origin and the body hash are those of your payment.`
-      };
-  }
-}
-function placeIn({ proven, displacement }, { body }) {
-  const { refusedStep } = proven.result;
-  return displacement === void 0 && refusedStep ? refusalPlace(refusedStep, body.operations) : void 0;
-}
-function fields2(genesis, transaction, receipt) {
-  const { proven, block, seal, displacement } = receipt;
-  const { key } = transaction;
-  const isOwn = displacement === void 0;
-  const place = placeIn(receipt, transaction);
-  const outcome = isOwn ? proven.result.outcome : "conflict";
-  return {
-    format: FORMAT4,
-    network: genesis.network,
-    id: key.id,
-    origin: key.origin,
-    outcome: outcome === "settled" ? outcome : `refused:${outcome}`,
-    ...place && { ...place, step: BigInt(place.step) },
-    ...cautionOn(outcome, key.origin),
-    height: BigInt(block.record.height),
-    position: BigInt(proven.position),
-    time: instant(block.record.timeMillis),
-    operations: transaction.body.operations.map(operationFields),
-    reference: transaction.body.reference,
-    body_hash: key.bodyHash,
-    signers: transaction.body.signers,
-    ...isOwn ? {} : { id_used_by: proven.result.key.bodyHash },
-    sealed_height: BigInt(seal.attestation.height),
-    state_root: seal.attestation.stateRoot,
-    proof: {
-      transaction: toHex(transaction.bytes),
-      result: toHex(encode(ProvenResult, proven)),
-      block: toHex(encode(ProvenBlock, block)),
-      seal: toHex(encode(Seal, seal)),
-      ...displacement && { displacement: toHex(encode(Signatures, displacement)) },
-      ...handoversFor(genesis, [seal])
-    }
-  };
-}
-
-// src/files/statement-file.ts
-var FORMAT5 = "granary-statement-1";
-var CSV_HEADER = "row,account,asset,time,sequence,kind,counterparty,amount,held_amount,balance,held,height,position,origin,id,body_hash,step,reference,proof";
-var COLUMNS = CSV_HEADER.split(",");
-var HANDOVER_ROW = `handover${",".repeat(COLUMNS.length - 1)}0x`;
-function verifyStatementFile(known, text2) {
-  return find((trail) => {
-    const lines = isStatementCsv(text2) ? linesOf(text2).filter((line) => !line.startsWith(HANDOVER_ROW)) : void 0;
-    const shown = lines ?? openFile(known, FORMAT5, text2);
-    const genesis = Array.isArray(shown) ? known.withHandovers(handoversInCsv(text2)) : withCarried(known, objectIn(shown, "proof"));
-    const proof = Array.isArray(shown) ? proofInCsv(shown) : proofInJson(shown);
-    const statement = checkStatement(genesis, proof, trail);
-    if (Array.isArray(shown)) checkCsv(shown, csvLines(statement, proof));
-    else checkShown(shown, jsonFields(genesis, statement, proof));
-    trail("every field of the file says what the proof shows");
-    return { value: { ...statement, height: proof.account.seal.attestation.height }, genesis, seals: sealsOf(proof) };
-  });
-}
-function writeStatementFile(genesis, proof, format) {
-  const decoded = decode(StatementProof, proof);
-  const statement = checkStatement(genesis, decoded);
-  return format === "csv" ? `${[...csvLines(statement, decoded), ...handoverRows(genesis, decoded)].join("\r\n")}\r
-` : `${printJson(jsonFields(genesis, statement, decoded))}
-`;
-}
-function linesOf(text2) {
-  return text2.trim().split(/\r\n|\r|\n/);
-}
-function handoverRows(genesis, proof) {
-  const cells = handoversFor(genesis, sealsOf(proof)).handovers?.join("").match(/.{1,32000}/g);
-  return (cells ?? []).map((digits) => HANDOVER_ROW + digits);
-}
-function handoversInCsv(text2) {
-  const cells = linesOf(text2).flatMap((line) => line.startsWith(HANDOVER_ROW) ? line.slice(HANDOVER_ROW.length) : []);
-  return decode(rest(Handover), fromHex(cells.join(""))).map((handover) => toHex(encode(Handover, handover)));
-}
-function proofInJson(file) {
-  return decode(StatementProof, fromHex(textIn(objectIn(file, "proof"), "statement")));
-}
-function jsonFields(genesis, statement, proof) {
-  const { account, scale: scale2 } = statement;
-  return {
-    format: FORMAT5,
-    network: genesis.network,
-    account: account.number,
-    member: BigInt(account.member),
-    asset: account.asset,
-    scale: BigInt(scale2),
-    from: instant(statement.fromMillis),
-    to: instant(statement.toMillis),
-    sealed_height: BigInt(proof.account.seal.attestation.height),
-    opening: positionFields(statement.opening, scale2),
-    closing: positionFields(statement.closing, scale2),
-    entries: statement.entries.map((entry) => entryFields(entry, scale2)),
-    proof: { statement: toHex(encode(StatementProof, proof)), ...handoversFor(genesis, sealsOf(proof)) }
-  };
-}
-function proofInCsv(lines) {
-  const cells = lines.slice(1).map((line) => line.slice(line.lastIndexOf(",") + 1)).filter((cell) => cell !== "");
-  const read = (layout, cell = "") => {
-    wellFormed(cell.startsWith("0x"), "a proof is missing, or does not begin with 0x");
-    return decode(layout, fromHex(cell.slice(2)));
-  };
-  return { ...read(StatementProof, cells.pop()), chain: cells.map((cell) => read(Entry, cell)) };
-}
-function csvLines(statement, proof) {
-  const { account, scale: scale2, entries } = statement;
-  const cell = (layout, value) => `0x${toHex(encode(layout, value))}`;
-  const line = (row, fields3) => {
-    const all = { row, account: account.number, asset: account.asset, ...fields3 };
-    return COLUMNS.map((column) => all[column] ?? "").join(",");
-  };
-  const boundary = (millis, position) => ({
-    time: instant(millis),
-    ...positionFields(position, scale2)
-  });
-  const earlier = proof.chain.length > entries.length ? proof.chain[0] : void 0;
-  return [
-    CSV_HEADER,
-    line("opening", {
-      ...boundary(statement.fromMillis, statement.opening),
-      proof: earlier ? cell(Entry, earlier) : ""
-    }),
-    ...entries.map(
-      (entry) => line("entry", { ...entryFields(entry, scale2), reference: csvCell(entry.reference), proof: cell(Entry, entry) })
-    ),
-    line("closing", {
-      ...boundary(statement.toMillis, statement.closing),
-      proof: cell(StatementProof, { ...proof, chain: [] })
-    })
-  ];
-}
-function csvCell(text2) {
-  const inert = text2.replace(/(^|;)(?=[ "]*[-=+@'－＝＋＠])/g, "$1'");
-  return /[,"]/.test(inert) ? `"${inert.replaceAll('"', '""')}"` : inert;
-}
-function cellsOf(line) {
-  const cells = line.split(",");
-  const at = COLUMNS.indexOf("reference");
-  return cells.length <= COLUMNS.length ? cells : [...cells.slice(0, at), cells.slice(at, -1).join(","), ...cells.slice(-1)];
-}
-function checkCsv(shown, proven) {
-  const row = (line = "") => Object.fromEntries(cellsOf(line).map((cell, at) => [COLUMNS[at] ?? at + 1, cell]));
-  holds(shown.length === proven.length, "misreported", "its rows are not those that the proof shows");
-  shown.forEach((line, at) => {
-    if (line !== proven[at]) checkShown(row(line), row(proven[at]), `line ${at + 1}`);
-  });
-}
-function positionFields({ balance, held }, scale2) {
-  return { balance: formatAmount(balance, scale2), held: formatAmount(held, scale2) };
-}
-function entryFields(entry, scale2) {
-  return {
-    time: instant(entry.timeMillis),
-    sequence: BigInt(entry.sequence),
-    kind: entry.kind,
-    counterparty: entry.counterparty === -1n ? null : entry.counterparty,
-    amount: formatAmount(entry.amount, scale2),
-    held_amount: formatAmount(entry.heldAmount, scale2),
-    ...positionFields(entry, scale2),
-    height: BigInt(entry.height),
-    position: entry.position === -1 ? null : BigInt(entry.position),
-    origin: entry.transaction.origin.toString(),
-    id: entry.transaction.id,
-    body_hash: entry.transaction.bodyHash,
-    step: BigInt(entry.step),
-    reference: entry.reference,
-    ...linkOf(entry)
-  };
 }
 
 // src/ledger/numbering.ts
