@@ -26,6 +26,9 @@ public final class OrderingProgress {
     /** For how long after a quorum has confirmed that seals lag, one executor's late seals are taken at face value. */
     private static final long LAG_BELIEVED_MILLIS = 5000;
 
+    /** After a lesser lag, blocks count in full again from this many prompt ones in a row. */
+    private static final int PROMPT_AGAIN = 2;
+
     private final Timing timing;
     private long quorumSinceMillis = Long.MAX_VALUE;
     private long overloadConfirmedMillis = LedgerClock.NEVER;
@@ -38,6 +41,7 @@ public final class OrderingProgress {
     private long heardMillis = LedgerClock.NEVER;
     private long workHeardMillis = LedgerClock.NEVER;
     private boolean lastWorked;
+    private long promptInARow;
     private long workLagMillis;
     private long queueMillis;
     private long resumedMillis = LedgerClock.NEVER;
@@ -79,11 +83,13 @@ public final class OrderingProgress {
         boolean mayBeLast = !worked && !heldBack && (onTime || lastWorked || nowMillis >= idleFromMillis);
         idleFromMillis = wasIdle ? nowMillis : mayBeLast ? nowMillis + longestBusyGapMillis() : Long.MAX_VALUE;
         lastWorked = worked;
+        promptInARow = prompt && views == blocks ? promptInARow + 1 : 0;
+        boolean isSound = !isLedgerLate(nowMillis) || (promptInARow >= PROMPT_AGAIN && !isOverloaded(nowMillis));
         if (!heldBack) {
-            long stepMillis = !isLedgerLate(nowMillis) && (worked || onTime)
+            long stepMillis = isSound && (worked || onTime)
                     ? ticksMillis * PROMPT_PERCENT / 100
                     : Math.min(elapsedMillis, 4 * ticksMillis)
-                            * (nowMillis - overloadConfirmedMillis < LAG_BELIEVED_MILLIS
+                            * (isOverloaded(nowMillis)
                                     ? OVERLOADED_PERCENT
                                     : DOUBTFUL_PERCENT)
                             / 100;
@@ -115,6 +121,10 @@ public final class OrderingProgress {
     public boolean hasPassed(long sentMillis, long nowMillis) {
         return reachMillis >= sentMillis
                 || (nowMillis >= idleFromMillis && nowMillis - sentMillis >= allowanceMillis() + timing.tickMillis());
+    }
+
+    private boolean isOverloaded(long nowMillis) {
+        return nowMillis - overloadConfirmedMillis < LAG_BELIEVED_MILLIS;
     }
 
     /** One executor can hold seals back, so a lag counts only if one has lately been seen while a quorum was watching. */

@@ -101,6 +101,9 @@ final class Shortcut {
         choice.onAdvice(reply.lanes(), nowMillis);
         choice.onSignOfLife(disperser, nowMillis);
         boolean withdrawn = reply.intent() == Intent.WITHDRAWN;
+        if (withdrawn) {
+            choice.onFailure(disperser, nowMillis, Cause.LACK_OF_ROOM, nowMillis);
+        }
         for (long number : withdrawn ? List.copyOf(parcels.keySet()) : reply.parcels()) {
             Parcel parcel = parcels.get(number);
             if (parcel == null || !disperser.equals(parcel.disperser)) {

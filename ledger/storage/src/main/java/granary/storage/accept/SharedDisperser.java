@@ -137,9 +137,9 @@ public final class SharedDisperser implements Disperser.Owner {
             rates.charge(client.member(), weight, nowMillis);
             int oversubscribers = rates.oversubscribers(nowMillis);
             boolean oversubscribed = oversubscribers > 0;
-            if (oversubscribed) {
+            if (oversubscribers >= SWAMPING_MEMBERS) {
+                swampedMillis = nowMillis;
                 withdrawPromises();
-                swampedMillis = oversubscribers >= SWAMPING_MEMBERS ? nowMillis : swampedMillis;
             }
             boolean promised = replies.areSent() && submit.parcel() != Submit.UNNUMBERED && !oversubscribed;
             lanes.onSubmit(weight, nowMillis);
