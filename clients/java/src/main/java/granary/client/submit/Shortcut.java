@@ -213,9 +213,7 @@ final class Shortcut {
     }
 
     void onCongestion(long nowMillis) {
-        if (ownLaneSaves(nowMillis)) {
-            choice.onCongestion(nowMillis);
-        }
+        choice.onCongestion(nowMillis);
     }
 
     /** One of the parcel's transactions has run. */

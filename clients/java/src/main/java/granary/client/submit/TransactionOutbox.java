@@ -296,6 +296,9 @@ public final class TransactionOutbox implements OpenOutcomeQueries<PendingTransa
                 .filter(parcel -> parcel.disperser != null)
                 .findFirst()
                 .ifPresent(oldest -> ledger.progress().onOldestWaiting(shortcut.countsFromMillis(oldest)));
+        if (executionLags()) {
+            shortcut.onCongestion(nowMillis);
+        }
         List<Parcel> launched = dueForReview(nowMillis);
         // A client that was held up itself has yet to read the replies that came meanwhile.
         boolean isPunctual = nowMillis - reviewDueMillis <= REVIEW_MILLIS;
