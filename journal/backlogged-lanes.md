@@ -73,6 +73,19 @@ These are single simulated runs of the six liars for 9 s, with all processes on 
 
 A collapse is chaotic, so these differences are little more than noise, and **none of them prevents it.** The liars' reservations and the spare add half to the executors' work, and the machine has no room for that.
 
+## On real processes
+
+These are single runs of the six liars at full size with only AVX2. Each also has other changes, above all to the clients' lanes, so none shows what this design gains by itself.
+
+| Code | Late in a million | Median; longest, s | Transfers in own lanes | CPU seconds that the host withheld |
+|---|---:|---|---:|---:|
+| `ce8b353f` | 408,699 | 1.6; 10.6 | 74% | 5 |
+| With chosen forwarders, and backlogs apart | 621,264 | 2.8; 22 | 82% | 193 |
+| And dispersers' promises, and collected votes | 306,243 | 1.1; 8.8 | 94% | 510 |
+| And the calm that outlasts late views, fewer shared lanes, and room kept for those | **47,604** | 0.5; 3.9 | 0% | 107 |
+
+In the last run every late transfer was in the first seconds of the attack. Executors still fetched 7,684 batches that had not been forwarded, and their workers took 6.3 cores.
+
 ## What is left
 
 A lane is not known to have a backlog for its first fifth of a second to three seconds, and a released hoard of thin batches still makes blocks large enough to end the calm. Liars who keep just under both tests can still bring every acknowledgement to every orderer.
