@@ -89,9 +89,7 @@ public final class OrderingProgress {
             long stepMillis = isSound && (worked || onTime)
                     ? ticksMillis * PROMPT_PERCENT / 100
                     : Math.min(elapsedMillis, 4 * ticksMillis)
-                            * (isOverloaded(nowMillis)
-                                    ? OVERLOADED_PERCENT
-                                    : DOUBTFUL_PERCENT)
+                            * (isOverloaded(nowMillis) ? OVERLOADED_PERCENT : DOUBTFUL_PERCENT)
                             / 100;
             reachMillis = Math.max(reachMillis, Math.min(reachMillis + stepMillis, dueMillis - allowanceMillis()));
         }

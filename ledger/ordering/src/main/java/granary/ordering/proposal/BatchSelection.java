@@ -75,6 +75,9 @@ final class BatchSelection {
         final ToLongFunction<Waiting> usage;
         boolean hasGivenATurn;
 
+        /** Its turns, but for a first one, fill the certificate at most to here. */
+        int lastByte = Integer.MAX_VALUE;
+
         Pass(Predicate<BatchHeader> fits, ToLongFunction<Waiting> usage) {
             this.fits = fits;
             this.usage = usage;
@@ -129,12 +132,15 @@ final class BatchSelection {
     /** Selects the batches, and charges the budget for them. */
     CertificateBuilder select() {
         var reserved = new Pass(this::fitsReservation, this::usageAfterNextBatch);
-        var shortcuts = new Pass(this::fitsHalfForShortcuts, Waiting::nextVouchedMillis);
+        var shortcuts = new Pass(this::fitsAsShortcut, Waiting::nextVouchedMillis);
         shortcuts.hasGivenATurn = true;
+        shortcuts.lastByte = maxBytes / 2;
         var spare = new Pass(this::fitsSpare, lane -> lane.weight);
         for (int shareBytes = firstShareBytes; shareBytes < 2 * maxBytes; shareBytes *= 2) {
             servePlaces(shareBytes);
-            takeTurns(shortcuts, shareBytes);
+            if (shareBytes == firstShareBytes) {
+                takeTurns(shortcuts, shareBytes);
+            }
             takeTurns(reserved, shareBytes);
             takeTurns(spare, shareBytes);
         }
@@ -180,14 +186,12 @@ final class BatchSelection {
         return budget.reserves(batch) && queue.admitsFairly(batch);
     }
 
-    /** If the shared lanes had only what members' own lanes leave, each member that left the shortcut would drive out more. */
-    private boolean fitsHalfForShortcuts(BatchHeader batch) {
-        return 2 * certificate.bytes() < maxBytes && queue.isShortcutOfReserved(batch) && hasWeightForShortcut(batch);
-    }
-
-    /** A spare that is scarce is shared equally among all lanes. */
-    private boolean hasWeightForShortcut(BatchHeader batch) {
-        return budget.leavesHalfOfSpare(batch) && fitsSpare(batch);
+    /**
+     * If the shared lanes had only what members' own lanes leave, each member that left the shortcut would drive out more. But a spare
+     * that is scarce is shared equally among all lanes.
+     */
+    private boolean fitsAsShortcut(BatchHeader batch) {
+        return queue.isShortcutOfReserved(batch) && budget.leavesHalfOfSpare(batch) && fitsSpare(batch);
     }
 
     private boolean fitsSpare(BatchHeader batch) {
@@ -222,7 +226,9 @@ final class BatchSelection {
     private int roomOfTurn(Pass pass, Waiting lane, int shareBytes) {
         return !pass.hasGivenATurn && quoteFor(lane.batches.element()).bytes() <= shareBytes
                 ? maxBytes
-                : Math.min(shareBytes - lane.certificateBytes, roomFor(lane));
+                : Math.min(
+                        Math.min(shareBytes - lane.certificateBytes, pass.lastByte - certificate.bytes()),
+                        roomFor(lane));
     }
 
     /** Beyond a third of the certificate, a lane that floods may add only batches whose signatures are all in it. */
@@ -252,7 +258,7 @@ final class BatchSelection {
     }
 
     private boolean mayJump(BatchHeader batch) {
-        return fitsReservation(batch) || (queue.isShortcutOfReserved(batch) && hasWeightForShortcut(batch));
+        return fitsReservation(batch) || fitsAsShortcut(batch);
     }
 
     /** A quorum that is cheap once it is shared may be too large for the room. The batch may still fit by itself. */
