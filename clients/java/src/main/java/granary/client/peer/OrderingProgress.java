@@ -29,6 +29,12 @@ public final class OrderingProgress {
     /** After a lesser lag, blocks count in full again from this many prompt ones in a row. */
     private static final int PROMPT_AGAIN = 2;
 
+    /** A backlog of over a deadline has this many blocks with results in which to drain, unless the ledger is strained. */
+    private static final int BLOCKS_TO_DRAIN = 3;
+
+    /** So many prompt blocks in a row, with no failed view, show that no leader is holding the ledger up. */
+    private static final int REGULAR_BLOCKS = 11;
+
     private final Timing timing;
     private long quorumSinceMillis = Long.MAX_VALUE;
     private long overloadConfirmedMillis = LedgerClock.NEVER;
@@ -41,6 +47,8 @@ public final class OrderingProgress {
     private long heardMillis = LedgerClock.NEVER;
     private long workHeardMillis = LedgerClock.NEVER;
     private boolean lastWorked;
+    private boolean crowded;
+    private int blocksOfBacklog;
     private long promptInARow;
     private long workLagMillis;
     private long queueMillis;
@@ -92,6 +100,7 @@ public final class OrderingProgress {
                             * (isOverloaded(nowMillis) ? OVERLOADED_PERCENT : DOUBTFUL_PERCENT)
                             / 100;
             reachMillis = Math.max(reachMillis, Math.min(reachMillis + stepMillis, dueMillis - allowanceMillis()));
+            limitBacklog(worked, nowMillis);
         }
     }
 
@@ -100,9 +109,19 @@ public final class OrderingProgress {
         quorumSinceMillis = sinceMillis;
     }
 
-    /** Whether a quorum of executors has lately shown that the whole ledger is late. */
-    public boolean isLedgerLate(long nowMillis) {
-        return nowMillis - lagConfirmedMillis < LAG_BELIEVED_MILLIS;
+    /** Says whether the processors of the client's own machine are all busy. */
+    public void setCrowded(boolean crowded) {
+        this.crowded = crowded;
+    }
+
+    /** Whether the ledger is late for a lack of capacity: seals have lately lagged by a whole deadline, or at all on a crowded machine. */
+    public boolean isStrained(long nowMillis) {
+        return isOverloaded(nowMillis) || (crowded && isLedgerLate(nowMillis));
+    }
+
+    /** Whether the latest blocks were all prompt, with no failed view among them. */
+    public boolean isRegular() {
+        return promptInARow >= REGULAR_BLOCKS;
     }
 
     /** How long the newest sealed block waited for execution. The seal of an idle ledger may be old without having waited. */
@@ -119,6 +138,20 @@ public final class OrderingProgress {
     public boolean hasPassed(long sentMillis, long nowMillis) {
         return reachMillis >= sentMillis
                 || (nowMillis >= idleFromMillis && nowMillis - sentMillis >= allowanceMillis() + timing.tickMillis());
+    }
+
+    /** Liars can keep a backlog from draining. Unless the ledger is strained, the own lane is then the quicker way. */
+    private void limitBacklog(boolean worked, long nowMillis) {
+        long leastMillis = dueMillis - allowanceMillis() - timing.receiptDeadlineMillis();
+        if (reachMillis > leastMillis + timing.tickMillis() || isStrained(nowMillis)) {
+            blocksOfBacklog = 0;
+        } else if (worked && ++blocksOfBacklog >= BLOCKS_TO_DRAIN) {
+            reachMillis = dueMillis - allowanceMillis();
+        }
+    }
+
+    private boolean isLedgerLate(long nowMillis) {
+        return nowMillis - lagConfirmedMillis < LAG_BELIEVED_MILLIS;
     }
 
     private boolean isOverloaded(long nowMillis) {

@@ -147,13 +147,13 @@ final class Shortcut {
         }
     }
 
-    /** While the whole ledger is late, a disperser's reply may be late too, and the parcel waits as if it had been promised. */
+    /** While the ledger is strained, a disperser's reply may be late too, and the parcel waits as if it had been promised. */
     boolean isEntrusted(Parcel parcel, long nowMillis) {
         return parcel.isPromised()
                 || (parcel.disperser != null
                         && parcel.intent == null
                         && !linkFull
-                        && ledger.progress().isLedgerLate(nowMillis));
+                        && ledger.progress().isStrained(nowMillis));
     }
 
     /** Whether the ledger has gone on without a parcel that a disperser has promised to keep. */
@@ -172,7 +172,7 @@ final class Shortcut {
         if (parcel.disperser != null) {
             Cause cause = parcel.intent == Intent.BEST_EFFORT || linkFull
                     ? Cause.LACK_OF_ROOM
-                    : ledger.progress().isLedgerLate(nowMillis) ? Cause.LATE_LEDGER : Cause.DISPERSER;
+                    : ledger.progress().isStrained(nowMillis) ? Cause.LATE_LEDGER : Cause.DISPERSER;
             choice.onFailure(parcel.disperser, parcel.handedMillis, cause, nowMillis);
             parcel.disperser = null;
         }
@@ -184,7 +184,7 @@ final class Shortcut {
             ownLaneHopedMillis = Math.max(ownLaneHopedMillis, nowMillis - timing.receiptDeadlineMillis());
         }
         ownLaneLateMillis = nowMillis;
-        if (!parcel.byShortcut && ledger.progress().isLedgerLate(nowMillis)) {
+        if (!parcel.byShortcut && ledger.progress().isStrained(nowMillis)) {
             choice.shortenPause();
         }
         if (nowMillis - ownLaneHopedMillis >= TRIAL_INTERVAL_MILLIS) {
@@ -204,6 +204,7 @@ final class Shortcut {
     boolean mayClearDispersers(Parcel parcel, long nowMillis) {
         return parcel.late
                 && !parcel.byShortcut
+                && (ledger.progress().isRegular() || ledger.progress().isStrained(nowMillis))
                 && choice.isTestOfOwnLane(parcel.launchedMillis)
                 && ledger.progress().hasPassed(parcel.launchedMillis, nowMillis);
     }

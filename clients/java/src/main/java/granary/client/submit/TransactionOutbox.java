@@ -1,5 +1,6 @@
 package granary.client.submit;
 
+import granary.protocol.port.Workers;
 import granary.client.answer.Answer;
 import granary.client.outcome.LapsedTransactions;
 import granary.client.outcome.OpenOutcomeQueries;
@@ -60,6 +61,7 @@ public final class TransactionOutbox implements OpenOutcomeQueries<PendingTransa
 
     private final Timing timing;
     private final Clock clock;
+    private final Workers workers;
     private final long receiptDeadlineMillis;
     private final RetryingSender sender;
     private final ReceiptWatcher receiptWatcher;
@@ -99,6 +101,7 @@ public final class TransactionOutbox implements OpenOutcomeQueries<PendingTransa
         this.lapsed = lapsed;
         this.lapsedClaims = lapsedClaims;
         clock = host.clock();
+        workers = host.workers();
         this.ledger = ledger;
         shortcut = sender.shortcut();
         this.window = window;
@@ -289,6 +292,7 @@ public final class TransactionOutbox implements OpenOutcomeQueries<PendingTransa
         handOverLapsed();
         boolean congested = isCongested();
         sender.setCongested(congested);
+        ledger.progress().setCrowded(workers.isCrowded());
         shortcut.setLinkFull(receiptWatcher.isLinkFull() && ledger.isCurrent());
         long nowMillis = clock.steadyMillis();
         parcels.values().stream()
