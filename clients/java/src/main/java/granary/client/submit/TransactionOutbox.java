@@ -1,6 +1,5 @@
 package granary.client.submit;
 
-import granary.protocol.port.Workers;
 import granary.client.answer.Answer;
 import granary.client.outcome.LapsedTransactions;
 import granary.client.outcome.OpenOutcomeQueries;
@@ -13,6 +12,7 @@ import granary.protocol.keys.Claim;
 import granary.protocol.message.ClientMessage.SubmitReply;
 import granary.protocol.port.Clock;
 import granary.protocol.port.Host;
+import granary.protocol.port.Workers;
 import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionId;
 import granary.protocol.transaction.TransactionKey;
