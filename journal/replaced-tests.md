@@ -1675,3 +1675,9 @@ A member whose disperser fails now [moves to another](promised-parcels.md), and 
 
 `DeferredAcknowledgementsTest.aSilentLeaderIsSkippedAndEndsTheCalm` demanded that nearly every orderer ask for acknowledgements again after a silent leader. [That rule was withdrawn](backlogged-lanes.md#on-an-overloaded-machine).
 The test keeps its fault, its timing and its count of failed views, and now demands that most orderers go on deferring and that the next leaders do not. A new test covers the case that needed the old rule, an empty block that a voter did not see.
+
+## An executor that retired keys outvote
+
+`FalseHistoryTest.anExecutorThatRetiredKeysOutvotedGoesOnOnceItHasTheHandover` first has two stolen keys halt an executor, by false roots for its last height. It then checks that the handover revives it.
+The halt needed luck. An executor checks only the first true attestation that completes its seal, and a false root from that same signer counts as equivocation, and not as a vote. Once the order of arrival changed, a thief's came first, and the victim rightly did not halt.
+The test now keeps the thieves' true attestations from the victim for one more block, so it halts in any order. The seed, the limits and the assertions are unchanged.

@@ -147,7 +147,16 @@ class FalseHistoryTest {
     void anExecutorThatRetiredKeysOutvotedGoesOnOnceItHasTheHandover() {
         SimNode victim = ledger.execution().getLast();
         List<SimNode> stolen = List.copyOf(ledger.execution().subList(0, 2));
+        // Once the victim has checked a true attestation, a false one of that signer and height only convicts the
+        // signer.
+        SimNetwork.Rule unheard = world.links()
+                .drop(sent -> sent.to().equals(victim)
+                        && stolen.contains(sent.from())
+                        && sent.carries(ExecutionMessage.Attested.class));
+        ledger.save(ledger.transfer(0, 1, 1));
+        world.runFor(50);
         SimNetwork.Rule unaware = world.links().drop(sent -> sent.to().equals(victim));
+        unheard.lift();
         world.runFor(3000);
         BlockHeader last = ledger.checkers().chain().header(victim.height());
         var falseRoot = new Attestation(last.height(), last.digest(), last.timeMillis(), Hash.ZERO, Hash.ZERO);
