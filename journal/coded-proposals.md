@@ -23,7 +23,7 @@ So the block after a stall took five to nine round trips, its honest leader miss
 A leader cuts a proposal of over 8 kB into one piece for each orderer, of which any f + 1 rebuild it. Each orderer passes its piece on to the others. So no link carries over 4 kB, and the block arrives after two message delays.
 
 - **Pieces are not signed.** Each has a Merkle path, and counts only from the orderer whose piece it is. What they rebuild is kept, and counts as the proposal only with the leader's signature on that very block.
-- **A voter also passes on its piece of a large block that came whole.** A notarized block has f + 1 honest voters, so a leader cannot keep it from anybody. Nobody need then relay that parent whole. The first version [had two holes](bugs/B2800-a-large-block-could-still-be-hidden.md).
+- **A voter also passes on its piece of a large block that came whole.** A notarized block has f + 1 honest voters, so a leader cannot keep it from anybody. Nobody need then relay that parent whole. The first version [had two holes](bugs/B2800-a-large-block-could-still-be-hidden.md), and the second [one more](bugs/B2802-one-crowded-voter-let-a-block-be-hidden.md).
 - **Short links and crowded machines send blocks whole,** since a coded block costs each orderer 58 more messages. So do committees of under ten, and ledgers before version 3. Until an orderer has timed its own turn, it takes the links for short if all turns were quick.
 
 The simulated liars send their own blocks whole, to whom they like, and drop or spoil the pieces of honest leaders.

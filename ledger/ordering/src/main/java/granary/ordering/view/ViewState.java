@@ -4,6 +4,7 @@ import granary.protocol.chain.Vote;
 import granary.protocol.crypto.Hash;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Signed;
+import granary.protocol.message.OrderingMessage.Proposal;
 import granary.protocol.message.OrderingMessage.ProposalPiece;
 import granary.protocol.message.OrderingMessage.Proposed;
 import java.util.LinkedHashSet;
@@ -26,6 +27,11 @@ public final class ViewState {
 
     /** This node's piece of a large proposal, once it has passed that on. */
     public @Nullable ProposalPiece relayedPiece;
+
+    /** The proposal for which this node has voted, if it is large enough to travel in pieces. */
+    public @Nullable Proposal largeVotedFor;
+
+    public boolean hasSeenPiece;
 
     /** The block that this node has helped to send in pieces. Every peer gets it if it is notarized. */
     public @Nullable Hash codedBlock;

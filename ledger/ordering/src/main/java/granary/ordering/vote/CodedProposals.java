@@ -79,16 +79,27 @@ public final class CodedProposals {
         return true;
     }
 
-    /** Passes on this voter's piece of the block for which it has voted, unless the leader sent it that very piece. */
     void onVoted(ViewState viewState, Hash block) {
         if (viewState.proposal instanceof Proposal proposal
                 && proposal.block().digest().equals(block)
-                && isWorthCoding(proposal)) {
+                && isLarge(proposal)) {
+            viewState.largeVotedFor = proposal;
+            relayIfVoted(viewState);
+        }
+    }
+
+    /**
+     * Passes on this voter's piece of the block for which it has voted, unless the leader sent it that very piece. A voter
+     * that would not code does so too once another has, since every honest voter's piece may be needed.
+     */
+    private void relayIfVoted(ViewState viewState) {
+        Proposal proposal = viewState.largeVotedFor;
+        if (proposal != null && viewState.codedBlock == null && (viewState.hasSeenPiece || isWorthCoding(proposal))) {
             ProposalPiece own = code.cut(proposal).get(self.index());
             if (viewState.relayedPiece == null || !own.isCutLike(viewState.relayedPiece)) {
                 relay(viewState, own);
             }
-            viewState.codedBlock = block;
+            viewState.codedBlock = proposal.block().digest();
         }
     }
 
@@ -108,6 +119,8 @@ public final class CodedProposals {
         if (isOwn) {
             relay(viewState, piece);
         }
+        viewState.hasSeenPiece = true;
+        relayIfVoted(viewState);
         code.forgetBelow(views.current().view - ActiveViews.WINDOW_VIEWS);
         List<Proposal> candidates = code.add(piece);
         if (!candidates.isEmpty() && viewState.view > tree.chain().head().view()) {
@@ -135,11 +148,12 @@ public final class CodedProposals {
         host.network().sendToAll(othersThan(viewState.leader), own);
     }
 
+    private boolean isLarge(Proposal proposal) {
+        return isActive && proposal.block().bytes() > MAX_WHOLE_BYTES;
+    }
+
     private boolean isWorthCoding(Proposal proposal) {
-        return isActive
-                && proposal.block().bytes() > MAX_WHOLE_BYTES
-                && !collected.prefersFewMessages(proposal.view())
-                && !deadline.wereAllTurnsQuick();
+        return isLarge(proposal) && !collected.prefersFewMessages(proposal.view()) && !deadline.wereAllTurnsQuick();
     }
 
     private List<NodeId> othersThan(NodeId leader) {

@@ -88,6 +88,13 @@ class CodedProposalsTest {
                 .allMatch(node -> node.status().height() >= cluster.chain().size());
     }
 
+    @Test
+    void norCanItByChoosingAVoterWhoseMachineIsCrowded() {
+        cluster.nextLeaders(5).getLast().setCrowded(true);
+
+        leaderCannotKeepALargeNotarizedBlockFromTheOthers(false);
+    }
+
     /** Three liars and one honest orderer that mistakes the leader can pass on enough pieces. */
     @Test
     void piecesOfAForgedProposalDoNotCountAgainstTheLeader() {
