@@ -53,6 +53,11 @@ At full size, signatures then took 173 ms of an executor's second, where they ha
 
 `FieldTest` compares each operation with `BigInteger`, with limbs at both bounds and at powers of two, where a rounding ties. [The long fuzz run](../docs/testing.md) took a million claims and 1,000 long batches in each width, and never disagreed with the libraries.
 
+A second reading by a model derived the bounds at every call and found no fault: a product of limbs reaches three quarters of 2^102, and a column 220 of the 256 times 2^50 that `Field` assumes.
+Over a million products in each width, with limbs at or near their bounds in every pattern of signs, agreed with `BigInteger`, and the edge cases' verdicts held without FMA and under the quick compiler.
+Only one gap showed: dropping the carry from the addition of two points passed the curve's tests and the short fuzz run, so `FieldTest` now adds points whose limbs are at the bounds.
+Without FMA a batch is over 100 times slower than the library, so the warm-up never approves it; where AVX2 is present all the same, the warm-up spends about an eighth of a core for ten minutes before it gives up.
+
 ## In a network
 
 One network of 4/4/4 ran two executors of `ce8b353f` beside two with these changes, [the hashing](hashing-in-groups.md) and [the start's](executor-restart-cost.md). All four restarted together, at 6,000 keyed transfers a second among 2 million accounts.

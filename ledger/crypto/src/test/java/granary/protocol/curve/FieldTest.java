@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.Random;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -146,6 +147,32 @@ class FieldTest {
             assertThat(value(root, lane)).isEqualTo(value(base, lane).modPow(PRIME.shiftRight(3), PRIME));
             assertThat(value(inverse, lane)).isEqualTo(value(base, lane).modPow(PRIME.subtract(BigInteger.TWO), PRIME));
         }
+    }
+
+    /** A missing carry would spoil a product only at the limbs' bounds, which random points never reach. These are not on the curve. */
+    @Test
+    void pointsAddRightlyWithTheirLimbsAtTheBounds() {
+        for (int round = 0; round < 500; round++) {
+            var a = new Points();
+            var b = new Points();
+            Stream.of(a.x, a.y, a.z, a.t, b.x, b.y, b.z, b.t).forEach(each -> Field.copy(each, element(1)));
+            BigInteger e = product(a.x, b.y).add(product(a.y, b.x));
+            BigInteger h = product(a.y, b.y).add(product(a.x, b.x));
+            BigInteger dtt = product(a.t, b.t).multiply(value(Curve.D, 0));
+            BigInteger f = product(a.z, b.z).subtract(dtt);
+            BigInteger g = product(a.z, b.z).add(dtt);
+
+            a.add(b);
+
+            assertThat(Stream.of(a.x, a.y, a.z, a.t).map(each -> value(each, 0)))
+                    .isEqualTo(Stream.of(e.multiply(f), g.multiply(h), f.multiply(g), e.multiply(h))
+                            .map(each -> each.shiftLeft(2).mod(PRIME))
+                            .toList());
+        }
+    }
+
+    private static BigInteger product(double[] a, double[] b) {
+        return value(a, 0).multiply(value(b, 0));
     }
 
     private static void assertZeroAndOdd(double[] element, int lane) {
