@@ -97,3 +97,22 @@ At 3,000 the median of the three runs grew by 5 ms, as the simulator had said. T
 
 A 4/4/4 ledger of 9fc37213 had two executors stopped at different heights, and then all nodes. The new build opened it, saved a transfer, and its audit compared 431 roots.
 Then all four executors' data was deleted, and saving resumed unaided.
+
+## The executor's rules in 0.5.0
+
+[**The echo**](echo.md) keeps a fork or a loss in ordering from undoing a saved transfer. An executor attests, archives, indexes and serves a block only once the block is confirmed.
+Any two sets of nine share an honest executor, so only one branch is ever confirmed.
+
+- An executor echoes only a block that extends its log and is dated at most 15 s ahead of its clock, or that five peers have echoed.
+- It asks a peer for a block that the peer has echoed and it lacks. It serves the chain to anybody, as an orderer does.
+- The log goes on while the ledger loads, lags, takes a snapshot or has halted.
+- A log that is far behind, or on a losing branch, restarts from a confirmed block and fills in the gap from the top down.
+  A block that was applied and then lost is dropped by reloading the checkpoint.
+- After a lost disk or a wrong mark an executor echoes at once, and may restart from the orderers' tip. It counts as faulty until it
+  has the whole chain, and nine echoes since its start have confirmed it.
+
+Executors fetch and check batches in parallel, ahead of execution. While ordering stalls, they also fetch those of notarized blocks, and those with too few forwarded pieces. One task applies
+a block's transactions, so a heavily used account causes no contention. A large block's lookups and hashing use several cores.
+
+A restarted executor loads its whole checkpoint on all cores, and runs the few seconds of blocks after it again. While it is loading or behind, it keeps the forwarded pieces that it needs next.
+It [replaces a forwarder](chosen-forwarders.md) that fails. It pauses forwarding while it has no room, or gets most pieces too late, so that its link carries each batch once.
