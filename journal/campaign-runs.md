@@ -41,3 +41,15 @@ defect in catching up, and has not been repeated since the fix. `crashes` and `w
 `crashes` at 6be09b0, and `disks` and `wipe-all` at 015714b, which changed the interval between blocks and the pace of repair. While the quorums stood, no
 scenario's p99 was over 1.4 s. After everything was killed for 10 s, nothing was saved for 45 s. Twenty storage nodes that had been
 away took 50 to 60 s to be `ready`, and 92 s late in `wipe-all`.
+
+## The load and the report's columns
+
+Of 100 rows, 78 are ordinary payments, 10 are among 16 accounts whose verdicts depend on the exact order, 5 pay back a saved transfer, 4 are retries,
+1 is another body under a used id, and 2 must be refused.
+
+| Column | |
+|---|---|
+| p99 | Of the transfers that fell due from the first fault until the network was whole again |
+| Longest gap | The longest time in that span with no new transfer saved |
+| Saved meanwhile | New transfers that were both sent and saved while all the faults were in force |
+| Whole after | From the end of the faults until all nodes were `ready`, and what was due by then had been answered |

@@ -69,3 +69,8 @@ The latencies of those runs are not worth recording: the machine's load average 
   has a snapshot. A test that had asked only for progress would have passed, and shown nothing.
 - "Caught" was first to be a count of blames. But an honest node may not blame another for silence, so half of the lies
   would never have been caught. Those have plain counters, which honest slowness also moves.
+
+## The rates of a flood
+
+Each flooding lane sends 15 thin batches a second, or 5 to bloat, or 3 to scatter. All flooders together send 64 full batches a second, nearly the ledger's capacity.
+Chaos runs use less (`AttackIntensity`).

@@ -83,3 +83,12 @@ A CSV file that was cut in its last amount paid less, and one that was cut betwe
 A cut in a last account number or key changes neither, so with either option such a file must have its line end.
 
 A last row in the file with the totals was rejected, since a cut removes it, and spreadsheets cannot be told to write one. Requiring the options was rejected because it would stop every scheduler, and a person would only copy the numbers from the error.
+
+## What the reader of CSV refuses as ambiguous
+
+- `"1,250"`. Also `1.250`, unless commas separate the cells and its column casts no doubt on it, as `"2,5"` or a bare `980` does. `01.250` is always decimal.
+- An unquoted `1,250.00` or `1, 250` that could also be an amount and the next cell.
+- An unquoted `Invoices 12,13,1500.00` or `Invoices 12;13;1 500`, whose amount could be either number. Not every number after the amount raises that doubt, and bare digits never do, so quote each text that has the separator.
+- A line that looks like a row, above the header or inside a quoted cell.
+- An account of 16 digits that ends in 0, as a spreadsheet rounds them, unless an apostrophe comes first.
+- In `ibans.csv`, a last number with no line end, since the file may be half written.
