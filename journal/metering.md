@@ -74,7 +74,7 @@ all together 96 MiB, and one that has not proved who it is 80 KiB. A message fro
 
 | Message | Who may send it | Worst cost to the receiver | What limits it |
 |---|---|---|---|
-| `Submit` | A member, to a disperser | 1,024 transactions checked in tasks; 4 MiB held | 4 tasks, in turn. 10 MiB may wait for each member, and 48 in all. Members of other dispersers are held to their reservations, and to 16 MiB together. One that sends an invalid transaction is checked apart for a minute |
+| `Submit` | A member, to a disperser | 1,024 transactions checked in tasks; 4 MiB held | 4 tasks, in turn. 10 MiB may wait for each member, and 48 in all. Other dispersers' members are taken only as the next choice or on advice, and are held to their reservations, and to 16 MiB together. One that sends an invalid transaction is checked apart for a minute |
 | `SubmitReply` | A disperser, to a client that has handed it parcels | 1,024 parcels marked, or moved to another disperser. A false promise delays their copies [by a limited time](../docs/bounded-wait.md#the-shortcut) | Two for each parcel. A parcel moves at most three times |
 | `Store` | A lane's owner, to storage | 26 KB hashed and a signature checked on the main thread; then synced, acknowledged and forwarded | For each lane 64 unordered batches, 12 thin ones a second, two acknowledgements a second once it has a backlog, and nothing for 10 minutes after a void one. Only its turn limits a false piece |
 | `PiecesOffered` | A lane's owner, to storage | 32 headers hashed and looked up, and as many ids sent back | Its turn |
@@ -90,11 +90,11 @@ all together 96 MiB, and one that has not proved who it is 80 KiB. A message fro
 | `StripeRequest`, `StripePieces` | A storage node or an executor, to storage | 2 MiB read in the background and sent. If asked for, 256 pieces or 90 KB hashed | The rates of `PieceRequest`. One answer for each request |
 | `Repairing` | A storage node, to storage | The receiver repairs more slowly | Twenty Byzantine nodes slow it about tenfold |
 | `SealRequest`, `Sealed` | A storage node asks an executor, which answers | One seal is sent, or its executors' signatures are checked in the background | Its turn. A storage node asks twice a second at most, and checks one answer for each request |
-| `Proposal` | The view's leader, to orderers | A signature on the main thread, and one availability certificate checked in a task; about 100 KB held | The first in each view near the current one, and one check at a time for each leader. A larger certificate is refused unchecked |
+| `Proposal` | The view's leader, to orderers | A signature on the main thread, and one availability certificate checked, in a task if the block has over 8 kB; about 100 KB held | The first in each view near the current one, and one check at a time for each leader. A larger certificate is refused unchecked |
 | `OpeningProposal`, `RepeatedProposal` | The same | For the first, the members' and the ready signatures checked in a task; at most 256 KB held | The same |
-| `ProposalPiece` | The view's leader or any orderer, to orderers | 4 KB hashed and held. The receiver's own piece is sent to 29 peers. Eleven are decoded, and a signature checked, on the main thread | Two from each orderer in each near view, and the leader's first. Only the sender's own piece counts |
-| `Cast` | An orderer, to orderers | One signature check in a task, or two if it conflicts with another vote. A vote to nullify may be answered with two votes and two certificates | One vote of each kind in each near view. Conflicts wait in the sender's queue of checks |
-| `Certified` | An orderer, to orderers | 31 signature checks in a task | One check at a time and 128 waiting for each sender, and none for what is already held |
+| `ProposalPiece` | The view's leader or any orderer, to orderers | 4 KB hashed and held. The receiver's own piece is sent to 29 peers. Eleven are decoded, and up to eleven signatures checked, on the main thread. The block is stored | Two from each orderer in each near view, and the leader's first. Only the sender's own piece counts |
+| `Cast` | An orderer, to orderers | One signature check, or two in a task if it conflicts with another vote. A vote to nullify may be answered with two votes and two certificates | One vote of each kind in each near view. Conflicts wait in the sender's queue of checks |
+| `Certified` | An orderer, to orderers | 31 signature checks, in a task after the first two certificates of a view | One check at a time and 128 waiting for each sender, and none for what is already held |
 | `CertificatesRequest`, `BlockRequest` | An orderer, to orderers | 34 certificates or one block sent. Old ones are read from disk on the main thread | A shared rate of 32 MiB/s, in which old ones count eightfold |
 | `BlockBody` | An orderer, to orderers | The block is hashed on the main thread | Its turn. Only the sender's last unasked block is held, and it is stored only once certified |
 | `BlocksRequest`, `AncestorsRequest`, `HistoryRequest` | Anybody, to an orderer or an executor; for history, only an orderer to an orderer | Up to 5 MiB read in the background, and 1 MiB sent | Two requests for each connection, and two reads at a time. Shared rates of 16 MiB/s for members and 64 for nodes |

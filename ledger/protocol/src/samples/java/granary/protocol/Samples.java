@@ -206,7 +206,7 @@ public final class Samples {
                 new OrderingMessage.HistoryRequest(1, 2),
                 new OrderingMessage.History(SEGMENT),
                 new OrderingMessage.ProposalPiece(
-                        7, Hash.ZERO, 100, BATCH.pieces().get(3)),
+                        vote, Hash.ZERO, 100, BATCH.pieces().get(3)),
                 new OrderingMessage.EchoRequest(7),
                 new OrderingMessage.Echo(7, 3, 12, true),
                 new OrderingMessage.StartRequest(0),
@@ -237,7 +237,7 @@ public final class Samples {
                 new ExecutionMessage.ChunkBusy(3, 250),
                 new ExecutionMessage.ChunkCancel(3),
                 new ClientMessage.Submit(7, List.of(ALONE.bytes(), Bytes.EMPTY)),
-                new ClientMessage.SubmitReply(ClientMessage.SubmitReply.Intent.BEST_EFFORT, List.of(7L, 9L)),
+                new ClientMessage.SubmitReply(ClientMessage.SubmitReply.Intent.BEST_EFFORT, List.of(7L, 9L), 3),
                 new ClientMessage.Watch(List.of(ALONE.key())),
                 new ClientMessage.Outcomes(
                         SEAL, List.of(new ClientMessage.BlockResults(RECEIPT.block(), List.of(RECEIPT.proven())))),

@@ -17,14 +17,27 @@ public final class OrderingProgress {
     /** A promptly sealed block that has results, or came on time, moves the reach by this percentage of a tick. A backlog drains at least as fast. */
     private static final int PROMPT_PERCENT = 150;
 
-    /** Other blocks move the reach by this percentage of the time between them. Their leaders may be faulty, or execution full. */
+    /** Other blocks, and all while the ledger is late, move the reach by this percentage of the time between them. */
     private static final int DOUBTFUL_PERCENT = 50;
 
+    /** While seals have lately lagged by a whole deadline, every block moves the reach by only this percentage of that time. Copies would make it later. */
+    private static final int OVERLOADED_PERCENT = 25;
+
     /** For how long after a quorum has confirmed that seals lag, one executor's late seals are taken at face value. */
-    private static final long LAG_BELIEVED_MILLIS = 8000;
+    private static final long LAG_BELIEVED_MILLIS = 5000;
+
+    /** After a lesser lag, blocks count in full again from this many prompt ones in a row. */
+    private static final int PROMPT_AGAIN = 2;
+
+    /** A backlog of over a deadline has this many blocks with results in which to drain, unless the ledger is strained. */
+    private static final int BLOCKS_TO_DRAIN = 3;
+
+    /** So many prompt blocks in a row, with no failed view, show that no leader is holding the ledger up. */
+    private static final int REGULAR_BLOCKS = 11;
 
     private final Timing timing;
     private long quorumSinceMillis = Long.MAX_VALUE;
+    private long overloadConfirmedMillis = LedgerClock.NEVER;
     private long lagConfirmedMillis = LedgerClock.NEVER;
     private long reachMillis = LedgerClock.NEVER;
 
@@ -33,6 +46,10 @@ public final class OrderingProgress {
 
     private long heardMillis = LedgerClock.NEVER;
     private long workHeardMillis = LedgerClock.NEVER;
+    private boolean lastWorked;
+    private boolean crowded;
+    private int blocksOfBacklog;
+    private long promptInARow;
     private long workLagMillis;
     private long queueMillis;
     private long resumedMillis = LedgerClock.NEVER;
@@ -68,20 +85,43 @@ public final class OrderingProgress {
         }
         queueMillis = !prompt && (worked || heldBack) ? lagMillis : 0;
         boolean wasIdle = !worked && prompt && views == blocks && elapsedMillis > blocks * longestBusyGapMillis();
-        idleFromMillis = worked || heldBack ? Long.MAX_VALUE : wasIdle ? nowMillis : nowMillis + longestBusyGapMillis();
+        long ticksMillis = blocks * timing.tickMillis();
+        boolean onTime = elapsedMillis <= ticksMillis + timing.tickMillis() / 4;
+        // One empty block follows the last work. More that come late are the mark of stalling leaders.
+        boolean mayBeLast = !worked && !heldBack && (onTime || lastWorked || nowMillis >= idleFromMillis);
+        idleFromMillis = wasIdle ? nowMillis : mayBeLast ? nowMillis + longestBusyGapMillis() : Long.MAX_VALUE;
+        lastWorked = worked;
+        promptInARow = prompt && views == blocks ? promptInARow + 1 : 0;
+        boolean isSound = !isLedgerLate(nowMillis) || (promptInARow >= PROMPT_AGAIN && !isOverloaded(nowMillis));
         if (!heldBack) {
-            long ticksMillis = blocks * timing.tickMillis();
-            boolean onTime = elapsedMillis <= ticksMillis + timing.tickMillis() / 4;
-            long stepMillis = prompt && (worked || onTime)
+            long stepMillis = isSound && (worked || onTime)
                     ? ticksMillis * PROMPT_PERCENT / 100
-                    : Math.min(elapsedMillis, 4 * ticksMillis) * DOUBTFUL_PERCENT / 100;
+                    : Math.min(elapsedMillis, 4 * ticksMillis)
+                            * (isOverloaded(nowMillis) ? OVERLOADED_PERCENT : DOUBTFUL_PERCENT)
+                            / 100;
             reachMillis = Math.max(reachMillis, Math.min(reachMillis + stepMillis, dueMillis - allowanceMillis()));
+            limitBacklog(worked, nowMillis);
         }
     }
 
     /** A quorum of executors, so an honest one too, has been sending every seal since that time. It may lie in the far future. */
     public void onQuorumWatching(long sinceMillis) {
         quorumSinceMillis = sinceMillis;
+    }
+
+    /** Says whether the processors of the client's own machine are all busy. */
+    public void setCrowded(boolean crowded) {
+        this.crowded = crowded;
+    }
+
+    /** Whether the ledger is late for a lack of capacity: seals have lately lagged by a whole deadline, or at all on a crowded machine. */
+    public boolean isStrained(long nowMillis) {
+        return isOverloaded(nowMillis) || (crowded && isLedgerLate(nowMillis));
+    }
+
+    /** Whether the latest blocks were all prompt, with no failed view among them. */
+    public boolean isRegular() {
+        return promptInARow >= REGULAR_BLOCKS;
     }
 
     /** How long the newest sealed block waited for execution. The seal of an idle ledger may be old without having waited. */
@@ -100,13 +140,32 @@ public final class OrderingProgress {
                 || (nowMillis >= idleFromMillis && nowMillis - sentMillis >= allowanceMillis() + timing.tickMillis());
     }
 
+    /** Liars can keep a backlog from draining. Unless the ledger is strained, the own lane is then the quicker way. */
+    private void limitBacklog(boolean worked, long nowMillis) {
+        long leastMillis = dueMillis - allowanceMillis() - timing.receiptDeadlineMillis();
+        if (reachMillis > leastMillis + timing.tickMillis() || isStrained(nowMillis)) {
+            blocksOfBacklog = 0;
+        } else if (worked && ++blocksOfBacklog >= BLOCKS_TO_DRAIN) {
+            reachMillis = dueMillis - allowanceMillis();
+        }
+    }
+
+    private boolean isLedgerLate(long nowMillis) {
+        return nowMillis - lagConfirmedMillis < LAG_BELIEVED_MILLIS;
+    }
+
+    private boolean isOverloaded(long nowMillis) {
+        return nowMillis - overloadConfirmedMillis < LAG_BELIEVED_MILLIS;
+    }
+
     /** One executor can hold seals back, so a lag counts only if one has lately been seen while a quorum was watching. */
     private boolean isTrulyLate(long lagMillis, long nowMillis) {
         boolean late = lagMillis > timing.tickMillis() + 2 * timing.delayMillis();
         if (late && quorumSinceMillis <= nowMillis - 2 * timing.delayMillis()) {
             lagConfirmedMillis = nowMillis;
+            overloadConfirmedMillis = lagMillis > timing.receiptDeadlineMillis() ? nowMillis : overloadConfirmedMillis;
         }
-        return late && nowMillis - lagConfirmedMillis < LAG_BELIEVED_MILLIS;
+        return late && isLedgerLate(nowMillis);
     }
 
     /** The rest of the receipt deadline is for the wait for the next seal, and for asking other executors. */

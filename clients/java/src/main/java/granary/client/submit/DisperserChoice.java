@@ -5,15 +5,17 @@ import granary.client.peer.PeerHealth;
 import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.ProtocolVersions;
+import granary.protocol.port.Network;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses the shared disperser for new parcels: the member's own, or else the next in the charter's order that has not lately
+ * Chooses the shared disperser for new parcels: the one that is advised at a light load, the member's own, or the next in the charter's order that has not lately
  * been silent, refused a parcel or failed one. When two fail in a row, the fault may be in them all. The shortcut is then
  * <b>closed</b> for a pause, and new parcels go straight to the member's own lane.
  */
@@ -29,6 +31,14 @@ final class DisperserChoice {
 
     /** While the own lane is no quicker, a disperser is allowed at most this many receipt deadlines more than usual. */
     private static final int MOST_GRACE_DEADLINES = 4;
+
+    /** The likeliest reason why a parcel was not ordered in time. */
+    enum Cause {
+        DISPERSER,
+        LATE_LEDGER,
+        /** The disperser has said that the shortcut is oversubscribed, or is being passed over. */
+        LACK_OF_ROOM
+    }
 
     /** One shared disperser, as this client knows it. */
     static final class Candidate {
@@ -47,6 +57,9 @@ final class DisperserChoice {
         }
     }
 
+    private final int member;
+    private final Network network;
+    private final List<NodeId> dispersers;
     private final PeerHealth peerHealth;
     private final List<Candidate> candidates;
     private final long deadlineMillis;
@@ -56,6 +69,13 @@ final class DisperserChoice {
     private long opensMillis = LedgerClock.NEVER;
     private long congestedMillis = LedgerClock.NEVER;
     private long pauseMillis;
+    private int advisedLanes;
+    private long advisedMillis = LedgerClock.NEVER;
+    private boolean closedForLackOfRoom;
+
+    /** The disperser that is tried first while the load is light. */
+    private Optional<Candidate> advised = Optional.empty();
+
     private long graceMillis;
     private long savedLateMillis = LedgerClock.NEVER;
     private long gracedMillis = LedgerClock.NEVER;
@@ -63,7 +83,10 @@ final class DisperserChoice {
     /** Whether the own lane has yet to show, since the shortcut was closed, that it does better or no better. */
     private boolean ownLaneOnProbation;
 
-    DisperserChoice(Epoch epoch, int member, PeerHealth peerHealth) {
+    DisperserChoice(Epoch epoch, int member, PeerHealth peerHealth, Network network) {
+        this.member = member;
+        this.network = network;
+        dispersers = epoch.dispersers();
         this.peerHealth = peerHealth;
         deadlineMillis = epoch.timing().receiptDeadlineMillis();
         leastMillis = LEAST_DEADLINES * deadlineMillis;
@@ -88,7 +111,7 @@ final class DisperserChoice {
     Optional<Candidate> choose(@Nullable Candidate except, long nowMillis) {
         return nowMillis < opensMillis
                 ? Optional.empty()
-                : candidates.stream()
+                : Stream.concat(advised.filter(each -> network.isConnected(each.node)).stream(), candidates.stream())
                         .filter(each -> !each.equals(except) && nowMillis >= each.restsUntilMillis)
                         .filter(each -> peerHealth.isUsable(each.node))
                         .min(Comparator.comparingLong(each -> Math.max(each.failedMillis, nowMillis - AVOIDED_MILLIS)));
@@ -99,6 +122,16 @@ final class DisperserChoice {
         return candidates.stream()
                 .filter(each -> peerHealth.isUsable(each.node))
                 .min(Comparator.comparingLong(each -> Math.max(each.failedMillis, each.restsUntilMillis)));
+    }
+
+    /** While fewer lanes suffice, the members share the first few dispersers. Those learn of a rise at different times, so the highest advice lasts a while. */
+    void onAdvice(int lanes, long nowMillis) {
+        int count = lanes == 0 ? dispersers.size() : Math.min(lanes, dispersers.size());
+        if (count >= advisedLanes || nowMillis - advisedMillis >= 2 * leastMillis) {
+            advisedLanes = count;
+            advisedMillis = nowMillis;
+            advised = count == dispersers.size() ? Optional.empty() : find(dispersers.get(member % count));
+        }
     }
 
     void onSilence(Candidate disperser, long nowMillis) {
@@ -120,24 +153,22 @@ final class DisperserChoice {
 
     /**
      * The disperser has not got a parcel ordered in time. Parcels that it was handed before its last failure tell nothing new.
-     *
-     * @param alone whether another disperser might have done better
-     * @param ledgerKeptUp whether seals were prompt, so that the fault seems to be the disperser's
      */
-    void onFailure(Candidate disperser, long handedMillis, boolean alone, boolean ledgerKeptUp, long nowMillis) {
+    void onFailure(Candidate disperser, long handedMillis, Cause cause, long nowMillis) {
         if (handedMillis < disperser.failedMillis) {
             return;
         }
         disperser.failedMillis = nowMillis;
         boolean again = nowMillis - Math.max(failedMillis, opensMillis) < AVOIDED_MILLIS;
         failedMillis = nowMillis;
-        if (handedMillis >= closedMillis && (again || !alone || candidates.size() == 1)) {
+        if (handedMillis >= closedMillis && (again || cause == Cause.LACK_OF_ROOM || candidates.size() == 1)) {
             pauseMillis = nowMillis - opensMillis < AVOIDED_MILLIS
                     ? Math.min(PAUSE_GROWTH * pauseMillis, AVOIDED_MILLIS)
                     : leastMillis;
             closedMillis = nowMillis;
+            closedForLackOfRoom = cause == Cause.LACK_OF_ROOM;
             ownLaneOnProbation = true;
-            opensMillis = nowMillis + (ledgerKeptUp ? AVOIDED_MILLIS : pauseMillis);
+            opensMillis = nowMillis + (cause == Cause.DISPERSER ? AVOIDED_MILLIS : pauseMillis);
         }
     }
 
@@ -147,7 +178,7 @@ final class DisperserChoice {
      */
     void onOwnLaneNoBetter(long nowMillis) {
         ownLaneOnProbation = false;
-        opensMillis = Math.min(opensMillis, Math.max(closedMillis + pauseMillis, congestedMillis + leastMillis));
+        shortenPause();
         graceMillis = Math.min(graceMillis(nowMillis) + deadlineMillis, MOST_GRACE_DEADLINES * deadlineMillis);
         gracedMillis = nowMillis;
     }
@@ -155,6 +186,11 @@ final class DisperserChoice {
     /** The first parcels in the own lane do not count, since a run of faulty leaders could hold those up too. */
     boolean isTestOfOwnLane(long launchedMillis) {
         return ownLaneOnProbation && launchedMillis >= closedMillis + deadlineMillis;
+    }
+
+    /** The dispersers may be blameless, so the pause is no longer than if the ledger had been late when they failed. */
+    void shortenPause() {
+        opensMillis = Math.min(opensMillis, Math.max(closedMillis + pauseMillis, congestedMillis + leastMillis));
     }
 
     void onPromptInOwnLane() {
@@ -173,7 +209,7 @@ final class DisperserChoice {
 
     /** The shortcut draws on the spare, which overloaded executors give up first. A return would only be late again. */
     void onCongestion(long nowMillis) {
-        if (nowMillis < opensMillis) {
+        if (nowMillis < opensMillis && closedForLackOfRoom) {
             congestedMillis = nowMillis;
             opensMillis = Math.max(opensMillis, nowMillis + leastMillis);
         }

@@ -3,6 +3,7 @@ package granary.client.submit;
 import granary.client.peer.LedgerClock;
 import granary.client.peer.PeerHealth;
 import granary.client.submit.DisperserChoice.Candidate;
+import granary.client.submit.DisperserChoice.Cause;
 import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Timing;
@@ -41,6 +42,7 @@ final class Shortcut {
     /** When the own lane last saved something, was given a trial's turn, or began to be used. */
     private long ownLaneHopedMillis = LedgerClock.NEVER;
 
+    private boolean linkFull;
     private long ownLaneSavedMillis = LedgerClock.NEVER;
     private long ownLaneLateMillis = LedgerClock.NEVER;
 
@@ -53,7 +55,15 @@ final class Shortcut {
         this.ledger = ledger;
         this.toOwnLane = toOwnLane;
         timing = epoch.timing();
-        choice = new DisperserChoice(epoch, member, peerHealth);
+        choice = new DisperserChoice(epoch, member, peerHealth, host.network());
+    }
+
+    /**
+     * While the client's own link is full, new promises count for nothing. The shortcut would take transfers faster than the link brings
+     * their results, where the own lane's upload holds them back.
+     */
+    void setLinkFull(boolean linkFull) {
+        this.linkFull = linkFull;
     }
 
     /** Returns whether a disperser was handed the parcel. */
@@ -88,18 +98,26 @@ final class Shortcut {
         long nowMillis = host.clock().steadyMillis();
         disperser.unanswered -= answers;
         disperser.heardMillis = nowMillis;
+        choice.onAdvice(reply.lanes(), nowMillis);
         choice.onSignOfLife(disperser, nowMillis);
         boolean withdrawn = reply.intent() == Intent.WITHDRAWN;
+        if (withdrawn) {
+            choice.onFailure(disperser, nowMillis, Cause.LACK_OF_ROOM, nowMillis);
+        }
         for (long number : withdrawn ? List.copyOf(parcels.keySet()) : reply.parcels()) {
             Parcel parcel = parcels.get(number);
             if (parcel == null || !disperser.equals(parcel.disperser)) {
                 continue;
             }
+            parcel.withdrawn |= withdrawn;
             if (reply.intent() == Intent.REFUSED) {
                 choice.onRefusal(disperser, nowMillis);
                 moveOn(parcel);
+                if (parcel.disperser == null) {
+                    choice.onFailure(disperser, parcel.handedMillis, Cause.LACK_OF_ROOM, nowMillis);
+                }
             } else if (parcel.intent != Intent.BEST_EFFORT) {
-                parcel.intent = withdrawn ? Intent.BEST_EFFORT : reply.intent();
+                parcel.intent = withdrawn || linkFull ? Intent.BEST_EFFORT : reply.intent();
             }
         }
         return true;
@@ -113,19 +131,29 @@ final class Shortcut {
     /** A disperser that still answers for other parcels may be behind only because the client's own link is full. */
     void hedgeIfSilent(Parcel parcel, List<Parcel> launched, long nowMillis) {
         Candidate disperser = parcel.disperser;
+        long slackMillis = Math.min(ledger.progress().queueMillis(), timing.receiptDeadlineMillis());
         if (disperser != null
                 && !parcel.hedged
-                && nowMillis - disperser.heardMillis >= replyMillis()
+                && nowMillis - Math.max(disperser.heardMillis, parcel.handedMillis) >= replyMillis() + slackMillis
                 && choice.choose(disperser, nowMillis).isPresent()) {
             choice.onSilence(disperser, nowMillis);
             for (Parcel each : launched) {
-                if (disperser.equals(each.disperser) && !each.hedged && !isLikelyDispersed(each)) {
+                if (disperser.equals(each.disperser) && !each.hedged) {
                     each.hedged = true;
                     each.intent = null;
                     moveOn(each);
                 }
             }
         }
+    }
+
+    /** While the ledger is strained, a disperser's reply may be late too, and the parcel waits as if it had been promised. */
+    boolean isEntrusted(Parcel parcel, long nowMillis) {
+        return parcel.isPromised()
+                || (parcel.disperser != null
+                        && parcel.intent == null
+                        && !linkFull
+                        && ledger.progress().isStrained(nowMillis));
     }
 
     /** Whether the ledger has gone on without a parcel that a disperser has promised to keep. */
@@ -142,10 +170,10 @@ final class Shortcut {
     /** The parcel is about to be copied into the own lane. */
     void onFailure(Parcel parcel, long nowMillis) {
         if (parcel.disperser != null) {
-            boolean alone = !parcel.hedged && parcel.intent != Intent.BEST_EFFORT;
-            boolean ledgerKeptUp = parcel.intent != Intent.BEST_EFFORT
-                    && ledger.progress().queueMillis() <= timing.viewDeadlineMillis();
-            choice.onFailure(parcel.disperser, parcel.handedMillis, alone, ledgerKeptUp, nowMillis);
+            Cause cause = parcel.intent == Intent.BEST_EFFORT || linkFull
+                    ? Cause.LACK_OF_ROOM
+                    : ledger.progress().isStrained(nowMillis) ? Cause.LATE_LEDGER : Cause.DISPERSER;
+            choice.onFailure(parcel.disperser, parcel.handedMillis, cause, nowMillis);
             parcel.disperser = null;
         }
     }
@@ -156,6 +184,9 @@ final class Shortcut {
             ownLaneHopedMillis = Math.max(ownLaneHopedMillis, nowMillis - timing.receiptDeadlineMillis());
         }
         ownLaneLateMillis = nowMillis;
+        if (!parcel.byShortcut && ledger.progress().isStrained(nowMillis)) {
+            choice.shortenPause();
+        }
         if (nowMillis - ownLaneHopedMillis >= TRIAL_INTERVAL_MILLIS) {
             ownLaneHopedMillis = nowMillis;
             choice.reopen(nowMillis);
@@ -173,6 +204,7 @@ final class Shortcut {
     boolean mayClearDispersers(Parcel parcel, long nowMillis) {
         return parcel.late
                 && !parcel.byShortcut
+                && (ledger.progress().isRegular() || ledger.progress().isStrained(nowMillis))
                 && choice.isTestOfOwnLane(parcel.launchedMillis)
                 && ledger.progress().hasPassed(parcel.launchedMillis, nowMillis);
     }
@@ -182,9 +214,7 @@ final class Shortcut {
     }
 
     void onCongestion(long nowMillis) {
-        if (ownLaneSaves(nowMillis)) {
-            choice.onCongestion(nowMillis);
-        }
+        choice.onCongestion(nowMillis);
     }
 
     /** One of the parcel's transactions has run. */

@@ -10,9 +10,9 @@ import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Timing;
 import granary.protocol.keys.Claim;
 import granary.protocol.message.ClientMessage.SubmitReply;
-import granary.protocol.message.ClientMessage.SubmitReply.Intent;
 import granary.protocol.port.Clock;
 import granary.protocol.port.Host;
+import granary.protocol.port.Workers;
 import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionId;
 import granary.protocol.transaction.TransactionKey;
@@ -61,6 +61,7 @@ public final class TransactionOutbox implements OpenOutcomeQueries<PendingTransa
 
     private final Timing timing;
     private final Clock clock;
+    private final Workers workers;
     private final long receiptDeadlineMillis;
     private final RetryingSender sender;
     private final ReceiptWatcher receiptWatcher;
@@ -100,6 +101,7 @@ public final class TransactionOutbox implements OpenOutcomeQueries<PendingTransa
         this.lapsed = lapsed;
         this.lapsedClaims = lapsedClaims;
         clock = host.clock();
+        workers = host.workers();
         this.ledger = ledger;
         shortcut = sender.shortcut();
         this.window = window;
@@ -167,11 +169,7 @@ public final class TransactionOutbox implements OpenOutcomeQueries<PendingTransa
 
     /** Returns whether that node was handed so many parcels. */
     public boolean onReply(NodeId disperser, SubmitReply reply) {
-        // The shortcut would take transfers faster than a full link brings their results, where the own lane's upload
-        // holds them back.
-        boolean isDoubted = reply.intent() == Intent.PROMISED && receiptWatcher.isLinkFull() && ledger.isCurrent();
-        return shortcut.onReply(
-                disperser, isDoubted ? new SubmitReply(Intent.BEST_EFFORT, reply.parcels()) : reply, parcels);
+        return shortcut.onReply(disperser, reply, parcels);
     }
 
     public List<Parcel> launched() {
@@ -183,7 +181,7 @@ public final class TransactionOutbox implements OpenOutcomeQueries<PendingTransa
     public void send() {
         for (Map.Entry<Long, Parcel> next = parcels.ceilingEntry(nextToLaunch);
                 next != null
-                        && !window.isFull()
+                        && !window.isFull(receiptWatcher.isLinkFull())
                         && !(lingering && next.getValue().equals(filling));
                 next = parcels.ceilingEntry(nextToLaunch)) {
             if (mustAwaitRoom()) {
@@ -294,12 +292,17 @@ public final class TransactionOutbox implements OpenOutcomeQueries<PendingTransa
         handOverLapsed();
         boolean congested = isCongested();
         sender.setCongested(congested);
+        ledger.progress().setCrowded(workers.isCrowded());
+        shortcut.setLinkFull(receiptWatcher.isLinkFull() && ledger.isCurrent());
         long nowMillis = clock.steadyMillis();
         parcels.values().stream()
                 .takeWhile(Parcel::isLaunched)
                 .filter(parcel -> parcel.disperser != null)
                 .findFirst()
                 .ifPresent(oldest -> ledger.progress().onOldestWaiting(shortcut.countsFromMillis(oldest)));
+        if (executionLags()) {
+            shortcut.onCongestion(nowMillis);
+        }
         List<Parcel> launched = dueForReview(nowMillis);
         // A client that was held up itself has yet to read the replies that came meanwhile.
         boolean isPunctual = nowMillis - reviewDueMillis <= REVIEW_MILLIS;
@@ -318,14 +321,17 @@ public final class TransactionOutbox implements OpenOutcomeQueries<PendingTransa
 
     /** A quorum is asked about a promised parcel a round trip early, so that its copy can still leave at the deadline. */
     private void review(Parcel parcel, boolean congested, long nowMillis) {
-        boolean passedOver = parcel.isPromised() && shortcut.isPassedOver(parcel, nowMillis);
+        boolean entrusted = shortcut.isEntrusted(parcel, nowMillis);
+        boolean passedOver = entrusted && shortcut.isPassedOver(parcel, nowMillis);
         boolean searchDue = parcel.isPromised()
                 && !parcel.late
                 && (passedOver || nowMillis >= parcel.overdueMillis - 2 * timing.delayMillis() - REVIEW_MILLIS);
         if (searchDue || nowMillis >= parcel.overdueMillis) {
             onDeadline(parcel, congested, nowMillis);
         }
-        boolean promiseWithdrawn = parcel.late && parcel.disperser != null && !parcel.isPromised();
+        // A light member's copies cost little, and should not queue behind those of the members that swamp the lane.
+        boolean isDue = parcel.late || (parcel.withdrawn && window.holdsLittle());
+        boolean promiseWithdrawn = isDue && parcel.disperser != null && !entrusted;
         if (promiseWithdrawn || (passedOver && isMissing(parcel))) {
             parcel.overdueMillis = nowMillis + receiptDeadlineMillis;
             copy(parcel, nowMillis);
@@ -345,7 +351,7 @@ public final class TransactionOutbox implements OpenOutcomeQueries<PendingTransa
         if (parcel.disperser == null) {
             shortcut.onLateInOwnLane(parcel, this::launched, nowMillis);
         }
-        if (!parcel.isPromised()) {
+        if (!shortcut.isEntrusted(parcel, nowMillis)) {
             copy(parcel, nowMillis);
         }
         backOff(congested);

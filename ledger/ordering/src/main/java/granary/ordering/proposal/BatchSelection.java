@@ -21,7 +21,7 @@ import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 
 /**
- * Chooses the batches of one block. Those that have places in the queue of {@link RoomReservations} come first, then any
+ * Chooses the batches of one block. Those that have places in the queue of {@link RoomReservations} come first. Shared lanes within their members' reservations may then fill half of the block, oldest batch first. Next come any
  * others within their members' reservations, and then those that draw on the spare. In the last two passes the lane with
  * the least recent usage goes next, so a scarce spare is shared equally among those that wait for it.
  *
@@ -59,6 +59,10 @@ final class BatchSelection {
             return !batches.isEmpty() && batches.element().hasPlace();
         }
 
+        long nextVouchedMillis() {
+            return batches.isEmpty() ? Long.MAX_VALUE : batches.element().vouchedMillis;
+        }
+
         /** A block holds about two bytes of certificate for each unit of weight. */
         long weightAndRoom() {
             return weight + (ROOM_PER_PRICE * pricedBytes + certificateBytes) / 2;
@@ -70,6 +74,9 @@ final class BatchSelection {
         final Predicate<BatchHeader> fits;
         final ToLongFunction<Waiting> usage;
         boolean hasGivenATurn;
+
+        /** Its turns, but for a first one, fill the certificate at most to here. */
+        int lastByte = Integer.MAX_VALUE;
 
         Pass(Predicate<BatchHeader> fits, ToLongFunction<Waiting> usage) {
             this.fits = fits;
@@ -125,9 +132,15 @@ final class BatchSelection {
     /** Selects the batches, and charges the budget for them. */
     CertificateBuilder select() {
         var reserved = new Pass(this::fitsReservation, this::usageAfterNextBatch);
+        var shortcuts = new Pass(this::fitsAsShortcut, Waiting::nextVouchedMillis);
+        shortcuts.hasGivenATurn = true;
+        shortcuts.lastByte = maxBytes / 2;
         var spare = new Pass(this::fitsSpare, lane -> lane.weight);
         for (int shareBytes = firstShareBytes; shareBytes < 2 * maxBytes; shareBytes *= 2) {
             servePlaces(shareBytes);
+            if (shareBytes == firstShareBytes) {
+                takeTurns(shortcuts, shareBytes);
+            }
             takeTurns(reserved, shareBytes);
             takeTurns(spare, shareBytes);
         }
@@ -173,6 +186,14 @@ final class BatchSelection {
         return budget.reserves(batch) && queue.admitsFairly(batch);
     }
 
+    /**
+     * If the shared lanes had only what members' own lanes leave, each member that left the shortcut would drive out more. But a spare
+     * that is scarce is shared equally among all lanes.
+     */
+    private boolean fitsAsShortcut(BatchHeader batch) {
+        return queue.isShortcutOfReserved(batch) && budget.leavesHalfOfSpare(batch) && fitsSpare(batch);
+    }
+
     private boolean fitsSpare(BatchHeader batch) {
         long room = queue.isShortcutOfReserved(batch) ? spareRoom.forShortcuts() : spareRoom.forExcess();
         return budget.allows(batch) && budget.weight() + batch.weight() <= room;
@@ -205,7 +226,9 @@ final class BatchSelection {
     private int roomOfTurn(Pass pass, Waiting lane, int shareBytes) {
         return !pass.hasGivenATurn && quoteFor(lane.batches.element()).bytes() <= shareBytes
                 ? maxBytes
-                : Math.min(shareBytes - lane.certificateBytes, roomFor(lane));
+                : Math.min(
+                        Math.min(shareBytes - lane.certificateBytes, pass.lastByte - certificate.bytes()),
+                        roomFor(lane));
     }
 
     /** Beyond a third of the certificate, a lane that floods may add only batches whose signatures are all in it. */
@@ -220,18 +243,22 @@ final class BatchSelection {
      * batches are of different ticks. If each were taken alone, the same acknowledgements would go into block after
      * block, and the backlog would never clear.
      *
-     * <p>Only reserved batches jump their queues in this way, so that the spare is still shared in turns. None jumps
+     * <p>Only batches within the reservations jump their queues in this way, so that the spare is still shared in turns. None jumps
      * while its lane's oldest batch waits for the reservation to refill, or small batches would starve a large one.
      */
     private void takeWhatSharesTheSignatures() {
         for (Waiting lane : lanes) {
             AcknowledgementPool.Entry oldest = lane.batches.peek();
-            if (oldest != null && fitsReservation(oldest.header())) {
+            if (oldest != null && mayJump(oldest.header())) {
                 lane.batches.removeIf(entry -> certificate.mentions(entry.id)
-                        && fitsReservation(entry.header())
+                        && mayJump(entry.header())
                         && take(lane, entry, Math.min(MOSTLY_CERTIFIED_BYTES, roomFor(lane))));
             }
         }
+    }
+
+    private boolean mayJump(BatchHeader batch) {
+        return fitsReservation(batch) || fitsAsShortcut(batch);
     }
 
     /** A quorum that is cheap once it is shared may be too large for the room. The batch may still fit by itself. */

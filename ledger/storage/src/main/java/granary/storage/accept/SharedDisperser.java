@@ -25,8 +25,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * Batches and disperses transactions in this node's lane. It serves the members that the charter assigns to it, and any other as a
- * <b>guest</b>, within that member's reservation. It tells each client whether it will keep a parcel until it is ordered, so that
+ * Batches and disperses transactions in this node's lane. It serves the members that the charter assigns to it, and some others as
+ * <b>guests</b>, within their reservations. It tells each client whether it will keep a parcel until it is ordered, so that
  * the client need not copy it while the ledger is late. No guarantee depends on that word.
  */
 public final class SharedDisperser implements Disperser.Owner {
@@ -38,6 +38,9 @@ public final class SharedDisperser implements Disperser.Owner {
 
     /** The transactions of all guests that may wait at a disperser. */
     private static final int MAX_WAITING_BYTES_OF_GUESTS = 16 << 20;
+
+    /** A lane that so many members oversubscribe refuses parcels for two receipt deadlines, so that each member turns to its reservation. */
+    private static final int SWAMPING_MEMBERS = 3;
 
     private final class ClientSubmission implements Submission {
         private final ClientId client;
@@ -94,7 +97,10 @@ public final class SharedDisperser implements Disperser.Owner {
     private final Disperser disperser;
     private final SubmitReplies replies;
     private final SubmitRates rates;
+    private final LanesNeeded lanes;
     private final LaneStarvation starvation;
+
+    private long swampedMillis = Long.MIN_VALUE / 2;
 
     /** When the node last took back all its promises. */
     private long withdrawnMillis = Long.MIN_VALUE;
@@ -109,9 +115,10 @@ public final class SharedDisperser implements Disperser.Owner {
         this.quotas = quotas;
         this.readiness = readiness;
         disperser = new Disperser(identity.self(), identity.signer(), identity.verifier(), host, 1, this);
-        replies = new SubmitReplies(host, identity.epoch());
+        lanes = new LanesNeeded(identity.epoch(), host.clock().steadyMillis());
+        replies = new SubmitReplies(host, identity.epoch(), lanes::advice);
         starvation = new LaneStarvation(identity.epoch(), identity.self());
-        rates = new SubmitRates(identity.epoch().capacity());
+        rates = new SubmitRates(identity.epoch());
         int members = Collections.frequency(
                 identity.epoch().capacity().dispersers(), identity.self().index());
         maxWaitingBytesEach = identity.epoch()
@@ -126,10 +133,16 @@ public final class SharedDisperser implements Disperser.Owner {
                 || epoch.disperserOf(client.member()).isEmpty()) {
             host.monitor().blame(client, Fault.UNEXPECTED_MESSAGE);
         } else if (hasRoomFor(client.member(), nowMillis) && (isWorking() || !replies.areSent())) {
-            int bytes = submit.transactions().stream().mapToInt(Bytes::length).sum();
-            rates.charge(client.member(), submit.transactions().size(), bytes, nowMillis);
-            boolean promised =
-                    replies.areSent() && submit.parcel() != Submit.UNNUMBERED && !rates.isOversubscribed(nowMillis);
+            int weight = weightOf(submit);
+            rates.charge(client.member(), weight, nowMillis);
+            int oversubscribers = rates.oversubscribers(nowMillis);
+            boolean oversubscribed = oversubscribers > 0;
+            if (oversubscribers >= SWAMPING_MEMBERS) {
+                swampedMillis = nowMillis;
+                withdrawPromises();
+            }
+            boolean promised = replies.areSent() && submit.parcel() != Submit.UNNUMBERED && !oversubscribed;
+            lanes.onSubmit(weight, nowMillis);
             starvation.onSubmit(ledgerMillis());
             replies.add(client, submit.parcel(), promised ? Intent.PROMISED : Intent.BEST_EFFORT);
             disperser.submit(new ClientSubmission(client, submit, promised));
@@ -139,8 +152,16 @@ public final class SharedDisperser implements Disperser.Owner {
         }
     }
 
+    /** The transactions have not been parsed yet, so their number stands for their work. */
+    private static int weightOf(Submit submit) {
+        int bytes = submit.transactions().stream().mapToInt(Bytes::length).sum();
+        return Math.max(submit.transactions().size(), bytes / BatchHeader.BYTES_PER_UNIT);
+    }
+
     private boolean isWorking() {
-        return readiness.maySign() && !starvation.isStarved();
+        boolean isSwamped = host.clock().steadyMillis() - swampedMillis
+                < 2 * identity.epoch().timing().receiptDeadlineMillis();
+        return readiness.maySign() && !starvation.isStarved() && !isSwamped;
     }
 
     private boolean hasRoomFor(int member, long nowMillis) {
@@ -151,8 +172,27 @@ public final class SharedDisperser implements Disperser.Owner {
                 .filter(this::isGuest)
                 .mapToLong(disperser::waitingBytesOf)
                 .sum();
-        return rates.isWithinReservation(member, nowMillis)
+        return isWelcome(member)
+                && rates.isWithinReservation(member, nowMillis)
                 && ofGuests < identity.epoch().capacity().scaled(MAX_WAITING_BYTES_OF_GUESTS);
+    }
+
+    /**
+     * A flooder must not get its reservation at every disperser. A guest is taken where it is advised to go, by the disperser after its
+     * own, and by a later one only if those between seem to be out of use.
+     */
+    private boolean isWelcome(int member) {
+        var inTurn = new ArrayList<>(identity.epoch().dispersers());
+        if (lanes.advice() < inTurn.size()
+                && inTurn.get(member % lanes.advice()).equals(identity.self())) {
+            return true;
+        }
+        Collections.rotate(
+                inTurn, -inTurn.indexOf(identity.epoch().disperserOf(member).orElseThrow()));
+        int place = inTurn.indexOf(identity.self());
+        return place == 1
+                || inTurn.subList(0, place).stream()
+                        .allMatch(node -> !host.network().isConnected(node) || quotas.unorderedBatches(node) == 0);
     }
 
     private boolean isGuest(int member) {
@@ -164,8 +204,12 @@ public final class SharedDisperser implements Disperser.Owner {
         if (!identity.epoch().hasLane(identity.self())) {
             return;
         }
+        if (disperser.oldestWaitMillis() > 2 * identity.epoch().timing().receiptDeadlineMillis()) {
+            lanes.onBacklog(host.clock().steadyMillis());
+        }
         boolean wasStarved = starvation.isStarved();
         for (Block block : segment.blocks()) {
+            lanes.onFinal(block, host.clock().steadyMillis());
             starvation.onFinal(block, quotas.unorderedBatches(identity.self()) > 0);
             for (BatchHeader batch : block.batches()) {
                 if (batch.disperser().equals(identity.self())) {
@@ -174,9 +218,13 @@ public final class SharedDisperser implements Disperser.Owner {
             }
         }
         if (starvation.isStarved() && !wasStarved) {
-            withdrawnMillis = host.clock().steadyMillis();
-            replies.withdrawPromises();
+            withdrawPromises();
         }
+    }
+
+    private void withdrawPromises() {
+        withdrawnMillis = host.clock().steadyMillis();
+        replies.withdrawPromises();
     }
 
     public void onDisconnected(ClientId client) {
@@ -203,6 +251,13 @@ public final class SharedDisperser implements Disperser.Owner {
     @Override
     public boolean isAtHalfPace() {
         return host.workers().isCrowded();
+    }
+
+    /** While the lane's batches wait for the ledger, a transfer waits in any case, and costs less in a larger batch. */
+    @Override
+    public int periodsBetweenCuts(long oldestWaitMillis) {
+        long deadlines = oldestWaitMillis / identity.epoch().timing().receiptDeadlineMillis();
+        return deadlines >= 3 ? 4 : deadlines == 2 ? 2 : 1;
     }
 
     /** This node hears of blocks only twice a second, so its batches seem overdue even when all is well. */

@@ -13,6 +13,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntSupplier;
 
 /** Tells a disperser's clients what it does with their parcels. Refusals leave at once, and the other replies once a tick. */
 final class SubmitReplies {
@@ -20,11 +21,13 @@ final class SubmitReplies {
 
     private final Host host;
     private final Epoch epoch;
+    private final IntSupplier lanes;
     private final Map<Subject, List<Long>> waiting = new LinkedHashMap<>();
     private final Set<ClientId> promised = new LinkedHashSet<>();
     private boolean due;
 
-    SubmitReplies(Host host, Epoch epoch) {
+    SubmitReplies(Host host, Epoch epoch, IntSupplier lanes) {
+        this.lanes = lanes;
         this.host = host;
         this.epoch = epoch;
     }
@@ -58,6 +61,9 @@ final class SubmitReplies {
     }
 
     void withdrawPromises() {
+        if (promised.isEmpty()) {
+            return;
+        }
         sendWaiting();
         promised.forEach(client -> send(new Subject(client, SubmitReply.Intent.WITHDRAWN), List.of()));
         promised.clear();
@@ -74,7 +80,7 @@ final class SubmitReplies {
 
     private void send(Subject subject, List<Long> parcels) {
         if (host.network().hasRoom(subject.client())) {
-            host.network().send(subject.client(), new SubmitReply(subject.intent(), parcels));
+            host.network().send(subject.client(), new SubmitReply(subject.intent(), parcels, lanes.getAsInt()));
         }
     }
 }
