@@ -43,3 +43,18 @@ At `321e5b29`, with 15,000 a second at 31/60/13, round trips of 40 ms, 0.1% loss
 
 **We had guessed that the run of ten was the main cause. It was not.** The last row has no such run, and is the slowest. Three stalled views sufficed: the next block carried 40 more signatures for each tick of backlog, 19 kB in all, and members' copies made it 26 to 38 kB.
 Honest turns then took 110 to 190 ms or failed, which added to the backlog.
+
+## A shorter δ
+
+At `c0b5c851`, with coded proposals and the first promises, on aged links for 7 s with seed 1. These are single runs, and each file's liars lead ten views in a row.
+
+| Longest wait, ms; late in a million | δ of 50 ms | δ of 35 ms |
+|---|---|---|
+| `ten-leaders-in-a-row` | 2,188; 18,957 | 1,769; 0 |
+| `flood-and-stall` | 2,209; 32,676 | 2,074; 408 |
+| `hidden-blocks` | 1,303; 0 | 1,164; 0 |
+| `searched-flood-and-pause` | 3,990; 197,880 | 3,403; 133,871 |
+| `searched-hoard-and-stall` | 3,347; 64,575 | 3,509; 134,368 |
+| `searched-void-and-hoard` | 4,735; 458,930 | 4,321; 417,594 |
+
+δ stays at 50 ms. The worst attacks are limited by the room in the certificate and not by the turns, and on a crowded machine honest leaders already miss the longer deadline.

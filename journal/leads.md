@@ -142,3 +142,15 @@ Half an hour of `scripts/fuzz machines` on `34b7ffae` found nothing in 11 millio
 - By reading: more than f executors could forge an entry whose return has a reference of 142 bytes, where `ReturnRules.linked` assumes at most 140.
 - `hold show` says `active` of a hold whose payer the issuer has frozen. `gateway token create` succeeds in a folder that has only a reading key. A route's error tells the payer's caller to ask `/v1/token`, which is the other bank's.
 - A gateway whose volume hangs on reads still holds up requests that carry a token. A firewall that shuts out only some members leaves a node `ready`.
+
+## Left by the work on ticks, batches and liars
+
+- In `searched-void-and-hoard` the certificate's 26 kB is the limit: block after block is full at a weight of about 1,000, and leaders still wait for the tick. A leader could propose at once after a full block, or coded proposals could allow a larger one.
+- A shared lane has no window or reservation of its own, so lying members can shut it out, and the client needs many rules to notice. A reservation that follows the member into the shared lane would remove the case.
+- A δ of 35 ms shortened six attacks by 0 to 20% on aged links, and lengthened one. It was not taken, since one view in six already times out on a crowded machine.
+- After a failed view a leader proposes nothing while five executors catch up, so each dead leader costs a second view.
+- An executor on 30,000 volumes spent 61 s of each start asking for checkpoint files that nobody had. A wiped one builds genesis for 3 CPU seconds before it asks for a snapshot.
+- A wiped orderer counts answers to its start whose certificates it cannot verify. B2991 mended only the other case.
+- With AVX2 but no FMA, the signatures' warm-up runs for ten minutes in vain. `VectorSupport` could check `UseFMA`.
+- By reading: a heavy clearing can force a thin batch, and a liar could slow a shared lane that way.
+- `scripts/release` ends with only a warning if the training of the class cache fails.
