@@ -58,7 +58,9 @@ Three further changes do not depend on a calm, or make it last.
 
 - Only an orderer that leads within eight views asks for lone signatures. The runs below had four, with which those requests fell to about 900 a second.
   But a lane of three replicas then waited 1,568 ms in `ScatteredJunkTest`, which allows 1,520. That test has seven orderers, so it cannot tell eight views from no limit.
-- A late or failed view no longer ends the calm, unless the voter did not see the block before it. Nor does one large block alone. A voter that saw a block with batches knows when the next is due, whatever else is late.
+- A late block no longer ends the calm, unless its view fails, or the voter did not see the block before it. Nor does one large block alone.
+  At first no stall ended the calm, and the runs below are of that rule. But the leader after ten silent ones had then given the backlog no places, took its lanes for floods, and left old batches for later blocks. `BadLeaderTest` showed that,
+  and also that a voter which defers should still use the acknowledgements that it has, when they make a block due sooner. Waiting for two failed views was still too late, on three seeds of six.
 - The test of weight was a client's whole send window, 16,384. It is now four seconds of the reservation if that is less, so a flood is known in a fifth of a second.
 
 These are single simulated runs of the six liars for 9 s, with all processes on too few cores. The calm load alone takes 16 there.

@@ -83,13 +83,15 @@ public final class AcknowledgementDemand {
     }
 
     /**
-     * A block that this node has not seen may have been empty, and the ledger idle. So the calm ends if its child is late. Other
-     * lateness must not end it, since an overloaded network would then get six times the acknowledgements.
+     * A block that this node has not seen may have been empty, and the ledger idle. So the calm ends if its child is late. It also
+     * ends once a view has timed out, since a backlog's batches get their places only while they arrive. A block that is merely late must not end it, or an
+     * overloaded network would get six times the acknowledgements.
      */
     public void watch(ViewState viewState, Ancestry tip, DeadlineTimer timer) {
-        boolean hasSeenTip =
-                tip instanceof Ancestry.Known known && known.parent().equals(lastSeen);
-        if (deferred && !hasSeenTip && viewState.proposal == null && timer.hasCome(viewState.expectedMillis)) {
+        boolean followsSeenBlock = tip instanceof Ancestry.Known known
+                && known.view() == viewState.view - 1
+                && known.parent().equals(lastSeen);
+        if (deferred && !followsSeenBlock && viewState.proposal == null && timer.hasCome(viewState.expectedMillis)) {
             calmBlocks = 0;
             defer(false);
         }

@@ -163,16 +163,16 @@ public final class ProposalSchedule {
             return lastNotarizedMillis;
         }
         long tickMillis = pace.voterTickMillis();
-        if (demand.isDeferred()) {
-            // The last block had batches, so an honest leader follows it within this time whether or not any wait.
-            return lastNotarizedMillis + tickMillis + tickMillis / 2;
-        }
         long descendantMillis = lastNotarizedMillis + tickMillis + earlyMillis;
         long dueMillis = tip instanceof Ancestry.Known known
                 ? Math.min(
                         known.batches().isEmpty() ? ViewState.NEVER : descendantMillis,
                         tickAfter(lastNotarizedMillis, pool.vouchedSince(known.batches()), tickMillis))
                 : lastNotarizedMillis + tickMillis;
-        return Math.min(idleSinceMillis + IDLE_MILLIS, dueMillis);
+        // A voter that defers saw a block with batches, which an honest leader follows this soon whether or not any
+        // wait.
+        long latestMillis =
+                demand.isDeferred() ? lastNotarizedMillis + tickMillis + tickMillis / 2 : idleSinceMillis + IDLE_MILLIS;
+        return Math.min(latestMillis, dueMillis);
     }
 }

@@ -60,15 +60,16 @@ class DeferredAcknowledgementsTest {
     }
 
     @Test
-    void aSilentLeaderIsSkippedAndTheCalmGoesOn() {
+    void aSilentLeaderIsSkippedAndEndsTheCalm() {
         List<SimNode> next = cluster.nextLeaders(2);
         next.getLast().pause();
 
         cluster.world.runFor(600);
 
         assertThat(cluster.failedViews()).isEqualTo(1);
-        assertThat(deferring).hasSizeGreaterThan(20);
-        assertThat(cluster.nextLeaders(4)).noneMatch(leader -> deferring.contains(leader.id()));
+        assertThat(deferring)
+                .as("only those that were about to lead missed the delay")
+                .hasSizeLessThanOrEqualTo(6);
     }
 
     @Test
