@@ -1665,7 +1665,7 @@ That happened about once in fourteen ticks, and in the fourteenth tick it leaves
 
 A member whose disperser fails now [moves to another](promised-parcels.md), and a stall causes no copy. No limit, load or seed was changed.
 
-- The scripted stage, `OwnLaneTest`, `CrowdedLaneTest`, `SuspendedLaneTest`, `PartlySuspendedLaneTest`, `WrongClocksTest` and `LateLedgerTest` use a charter with one disperser, so that failing it still leads to the own lane. `MemberChangeTest` drops all submissions for the same reason. `SecondDisperserTest` covers the move.
+- The scripted stage, `OwnLaneTest`, `CrowdedLaneTest`, `SuspendedLaneTest`, `PartlySuspendedLaneTest`, `WrongClocksTest`, `LateLedgerTest` and `HsmGatewayIT` use a charter with one disperser, so that failing it still leads to the own lane. `MemberChangeTest` drops all submissions for the same reason. `SecondDisperserTest` covers the move.
 - The scripted disperser promises every parcel, also those that it censors. The scripted executors answer the link's probe, and a block with batches is followed by another at once, as in the real ledger.
 - Three tests required that a stall had sent transfers to the own lane and that members came back. They now require that it sends none: `aStallOfTheLedgerCausesNoCopy`, `aStallOfOrderingWhileExecutorsLagCausesNoCopy` and `membersStayOnTheShortcutThroughAPauseOfExecutionAndItsBacklog`.
 - The test of a false report is now one of a false promise, with the same limits. A promise names no height, so it has two cases and not four.

@@ -9,6 +9,7 @@ import granary.localnet.LocalNetwork;
 import granary.protocol.codec.LayoutReader;
 import granary.protocol.crypto.Ed25519;
 import granary.protocol.crypto.PublicKey;
+import granary.protocol.genesis.Capacity;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.verify.Verifier;
 import granary.runtime.ClientRuntime;
@@ -54,7 +55,7 @@ abstract class GatewayFixture {
 
     @BeforeAll
     void up(@TempDir Path dir) {
-        JsonNode status = granary(dir, "up", "--accounts", "1000");
+        JsonNode status = granary(dir, "up", "--accounts", "1000", "--dispersers", Integer.toString(dispersers()));
         network = LocalNetwork.open(dir);
         verifier = new Verifier(network.genesis(), Ed25519.SCHEME);
         process = new LocalGateway(dir);
@@ -62,6 +63,10 @@ abstract class GatewayFixture {
         runtime = new ClientRuntime(1);
         client = GranaryClient.connect(
                 runtime, DirectorySource.unstored(verifier), 0, network.keys().memberClient(0));
+    }
+
+    int dispersers() {
+        return Capacity.STANDARD_DISPERSERS;
     }
 
     @AfterAll

@@ -43,6 +43,12 @@ class HsmGatewayIT extends GatewayFixture {
     private GatewayCaller caller;
     private long payer;
 
+    /** The member has no other shared disperser to turn to. */
+    @Override
+    int dispersers() {
+        return 1;
+    }
+
     @BeforeAll
     void startTheMembersGateway(@TempDir Path dir) throws IOException {
         hsm = new SoftHsm(dir.resolve("hsm"));
