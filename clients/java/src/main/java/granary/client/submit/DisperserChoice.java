@@ -69,6 +69,7 @@ final class DisperserChoice {
     private long opensMillis = LedgerClock.NEVER;
     private long congestedMillis = LedgerClock.NEVER;
     private long pauseMillis;
+    private Optional<Candidate> onTrial = Optional.empty();
     private int advisedLanes;
     private long advisedMillis = LedgerClock.NEVER;
     private boolean closedForLackOfRoom;
@@ -215,8 +216,14 @@ final class DisperserChoice {
         }
     }
 
-    /** The own lane saves nothing, so any disperser is better. */
-    void reopen(long nowMillis) {
+    void onSavedByDisperser() {
+        onTrial = Optional.empty();
+    }
+
+    /** The own lane saves nothing, so any disperser is better. One whose trial saved nothing either goes to the back. */
+    void beginTrial(long nowMillis) {
+        onTrial.ifPresent(disperser -> disperser.failedMillis = nowMillis);
+        onTrial = lastResort();
         opensMillis = Math.min(opensMillis, nowMillis);
     }
 }

@@ -189,7 +189,7 @@ final class Shortcut {
         }
         if (nowMillis - ownLaneHopedMillis >= TRIAL_INTERVAL_MILLIS) {
             ownLaneHopedMillis = nowMillis;
-            choice.reopen(nowMillis);
+            choice.beginTrial(nowMillis);
             offerAsLastResort(chooseForTrial(launched.get(), nowMillis));
         }
         if (parcel.inOwnLane
@@ -224,6 +224,7 @@ final class Shortcut {
         }
         if (parcel.handedMillis != LedgerClock.NEVER) {
             newestSavedParcel = Math.max(newestSavedParcel, parcel.number);
+            choice.onSavedByDisperser();
         } else if (parcel.isLaunched()) {
             ownLaneSavedMillis = nowMillis;
             ownLaneHopedMillis = nowMillis;

@@ -7,6 +7,7 @@ import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Timing;
 import granary.protocol.message.ClientMessage.Submit;
 import granary.protocol.message.ClientMessage.SubmitReply;
+import granary.protocol.message.StorageMessage.Store;
 import granary.testbed.scenario.client.Stage.Call;
 import granary.testbed.sim.SimMessage;
 import java.util.List;
@@ -83,6 +84,16 @@ class SecondDisperserTest {
 
         assertSettledWithin(DEADLINE_MILLIS + 200 + USUAL_MILLIS, stage.load(5000));
         assertThat(stage.storage.offered).containsOnlyKeys(first, second);
+    }
+
+    @Test
+    void whileTheOwnLaneSavesNothingTheDispersersAreTriedInTurn() {
+        stage.awaitAnswers();
+        stage.world.links().drop(message -> message.carries(Store.class));
+        stage.genesis.dispersers().subList(0, 3).forEach(disperser -> stage.storage.censor(disperser, _ -> true));
+        stage.world.allowWaitsOf(40_000);
+
+        assertSettledWithin(35_000, List.of(stage.submit(stage.transfer(1), Stage.TIMEOUT_MILLIS)));
     }
 
     private void assertSettledWithin(long millis, List<Call> calls) {
