@@ -86,7 +86,8 @@ These are single runs of the six liars at full size with only AVX2. Each also ha
 | And dispersers' promises, and collected votes | 306,243 | 1.1; 8.8 | 94% | 510 |
 | And the calm that outlasts late views, fewer shared lanes, and room kept for those | **47,604** | 0.5; 3.9 | 0% | 107 |
 
-In the last run every late transfer was in the first seconds of the attack. Executors still fetched 7,684 batches that had not been forwarded, and their workers took 6.3 cores.
+In the last of those every late transfer was in the first seconds of the attack. Executors still fetched 7,684 batches that had not been forwarded, and their workers took 6.3 cores.
+A later run on a quiet host, with orderers and holders at a lower priority, had 417 late in a million and a longest wait of 2.1 s. Both runs were made while even a failed view did not end the calm.
 
 ## What is left
 
