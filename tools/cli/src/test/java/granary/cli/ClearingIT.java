@@ -74,6 +74,25 @@ class ClearingIT extends GatewayFixture {
     }
 
     @Test
+    void aDraftNamesEveryAccountThatIsMissingOrHoldsAnotherAsset() throws IOException {
+        var granary = new Terminal(network.dir());
+        long debtor = issue("EUR@1", 6, 1, "10.00");
+        long house = open("EUR@1", 7);
+        granary.run(
+                        "hold place --from %d --to %2$d --poster %2$d --releaser %2$d --amount 2.00 --asset EUR@1",
+                        debtor, house)
+                .done();
+        Files.writeString(
+                network.dir().resolve("wrong.csv"),
+                "from,to,amount,asset\n%1$d,99999999,1.00,EUR@1\n%1$d,9,1.00,EUR@1\n".formatted(debtor));
+
+        granary.run("clearing draft ~/wrong.csv --house %d --out ~/wrong.json", house)
+                .wasBadInput("line 2: there is no account 99999999", "line 3: account 9 holds UNIT@0, not EUR@1");
+
+        assertThat(network.dir().resolve("wrong.json")).doesNotExist();
+    }
+
+    @Test
     void theGatewayClearsAThousandPositionsAndNamesTheOneThatIsShort() {
         List<HoldId> holds =
                 LongStream.range(1, 1000)

@@ -2,6 +2,7 @@ package granary.cli.pay;
 
 import granary.backoffice.runs.Payment;
 import granary.cli.terminal.ControlTotals;
+import granary.client.GranaryClient;
 import granary.client.trade.Amounts;
 import granary.client.trade.TradeException;
 import granary.files.csv.CsvRow;
@@ -15,6 +16,7 @@ import granary.runtime.SetupException;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -48,10 +50,12 @@ public final class PaymentCsv {
         return List.copyOf(rows);
     }
 
-    /** Returns all the rows, or refuses the file with its first mistakes. */
-    public static List<PaymentRow> readOrRefuse(Path file, ControlTotals totals, ToIntFunction<AssetId> scales) {
+    /** Returns all the rows, or refuses the file with its first mistakes. Both accounts of a row must hold its very asset. */
+    public static List<PaymentRow> readOrRefuse(
+            Path file, ControlTotals totals, ToIntFunction<AssetId> scales, GranaryClient client, Duration timeout) {
         var problems = new FileProblems();
         List<PaymentRow> rows = read(file, totals, scales, problems);
+        RowValidator.requireOneAssetEach(rows, client, timeout, problems);
         if (!problems.isEmpty()) {
             throw new SetupException(problems.byLine().stream()
                     .limit(MOST_SHOWN)

@@ -24,6 +24,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletionException;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Validates payment rows against the ledger's current state, and finds the keys that will sign them. */
 final class RowValidator {
@@ -46,7 +47,7 @@ final class RowValidator {
 
     /** Validates the rows. The result may be paid only if no problem was added. */
     List<ValidatedRow> validate(List<PaymentRow> rows, PaymentRouter router, FileProblems problems) {
-        Map<Long, Account> accounts = accountsOf(rows);
+        Map<Long, Account> accounts = accountsOf(rows, client, timeout);
         ProofBundle assets = assets();
         Map<Long, List<PaymentRow>> byPayer = rows.stream()
                 .filter(row -> isSound(row, accounts, assets, problems))
@@ -71,16 +72,40 @@ final class RowValidator {
 
     /** Makes only the checks that do not depend on how much of the file has been paid already. */
     void validateAccounts(List<PaymentRow> rows, FileProblems problems) {
-        Map<Long, Account> accounts = accountsOf(rows);
+        Map<Long, Account> accounts = accountsOf(rows, client, timeout);
         ProofBundle assets = assets();
         rows.forEach(row -> isSound(row, accounts, assets, problems));
+    }
+
+    /** Checks rows that no route can carry. An account is named once for each asset, however many rows have it wrong. */
+    static void requireOneAssetEach(
+            List<PaymentRow> rows, GranaryClient client, Duration timeout, FileProblems problems) {
+        Map<Long, Account> accounts = accountsOf(rows, client, timeout);
+        var named = new HashSet<String>();
+        for (PaymentRow row : rows) {
+            for (long number : List.of(row.payment().from(), row.payment().to())) {
+                Account account = accounts.get(number);
+                if (account == null || !account.asset().equals(row.asset())) {
+                    String problem = mismatch(number, account, row);
+                    if (named.add(problem)) {
+                        problems.add(row.line(), problem);
+                    }
+                }
+            }
+        }
+    }
+
+    private static String mismatch(long number, @Nullable Account account, PaymentRow row) {
+        return account == null
+                ? "there is no account " + number
+                : "account %d holds %s, not %s".formatted(number, account.asset(), row.asset());
     }
 
     private ProofBundle assets() {
         return ProofBundle.from(client.epoch().genesis(), client, timeout);
     }
 
-    private Map<Long, Account> accountsOf(List<PaymentRow> rows) {
+    private static Map<Long, Account> accountsOf(List<PaymentRow> rows, GranaryClient client, Duration timeout) {
         var numbers = new HashSet<Long>();
         for (PaymentRow row : rows) {
             numbers.add(row.payment().from());
@@ -100,11 +125,11 @@ final class RowValidator {
         for (long number : List.of(row.payment().from(), row.payment().to())) {
             Account account = accounts.get(number);
             if (account == null) {
-                problems.add(row.line(), "there is no account " + number);
+                problems.add(row.line(), mismatch(number, null, row));
             } else if (number == row.payment().from()
                     ? !account.asset().equals(row.asset())
                     : !account.asset().code().equals(row.asset().code())) {
-                problems.add(row.line(), "account %d holds %s, not %s".formatted(number, account.asset(), row.asset()));
+                problems.add(row.line(), mismatch(number, account, row));
             } else {
                 Optional<String> obstacle = number == row.payment().from()
                         ? account.whyCannotPay()

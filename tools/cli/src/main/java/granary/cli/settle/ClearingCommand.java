@@ -86,7 +86,7 @@ public final class ClearingCommand extends BaseCommand {
                     var session = new ClientSession(ledger, ledger.defaultMember())) {
                 CommandDeadline deadline = timeout.deadline();
                 ProofBundle proofBundle = session.proofBundle(deadline);
-                ClearingPlan plan = plan(proofBundle);
+                ClearingPlan plan = plan(proofBundle, session, deadline);
                 var holds = new ArrayList<Hold>();
                 plan.houses().forEach(house -> holds.addAll(holdsFor(house, session, deadline)));
                 TransactionId id = drafting.newId(ledger.genesis(), DraftOptions.nowMillis(proofBundle));
@@ -106,7 +106,7 @@ public final class ClearingCommand extends BaseCommand {
             }
         }
 
-        private ClearingPlan plan(ProofBundle proofBundle) {
+        private ClearingPlan plan(ProofBundle proofBundle, ClientSession session, CommandDeadline deadline) {
             Map<AssetId, Long> byAsset = new HashMap<>();
             for (long house : houses) {
                 AssetId asset = proofBundle.account(house).asset();
@@ -115,7 +115,8 @@ public final class ClearingCommand extends BaseCommand {
                 }
             }
             var plan = new ClearingPlan();
-            for (PaymentRow row : PaymentCsv.readOrRefuse(file, totals, proofBundle::scale)) {
+            for (PaymentRow row :
+                    PaymentCsv.readOrRefuse(file, totals, proofBundle::scale, session.client(), deadline.remaining())) {
                 Long house = byAsset.get(row.asset());
                 if (house == null) {
                     throw new SetupException(
