@@ -106,7 +106,20 @@ public final class ReceiptWatcher {
             watchAgain(parcel, quorumInTurn());
         } else {
             parcel.watching.sampleDue = true;
+            if (mayBeInTwoBatches(parcel)) {
+                parcel.watching.firstSavedMillis = Long.MAX_VALUE;
+            }
         }
+    }
+
+    /**
+     * A search begins before the deadline, when the rest of a large parcel may well be on its way in a later batch. So
+     * what has run of it is no reason to fetch a quorum's copies, and it is sampled like one of which nothing has run.
+     */
+    private boolean mayBeInTwoBatches(Parcel parcel) {
+        return parcel.number == newestSavedParcel
+                && parcel.openCount() > OwedResults.LEAST_KEYS
+                && host.clock().steadyMillis() < parcel.launchedMillis + deadlineMillis;
     }
 
     boolean isLinkFull() {
