@@ -17,4 +17,4 @@ A frozen or closed account is left to the ledger, because the documented remedy 
 
 ## Tests
 
-`ClearingIT.aDraftNamesEveryAccountThatIsMissingOrHoldsAnotherAsset`.
+`ClearingIT.aDraftNamesEveryAccountThatIsMissingOrHoldsAnotherAsset`. It was not run without the fix.
