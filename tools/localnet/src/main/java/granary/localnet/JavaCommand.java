@@ -3,6 +3,7 @@ package granary.localnet;
 import granary.member.node.ClassPath;
 import granary.member.node.JvmOptions;
 import granary.member.node.NodeCache;
+import granary.protocol.genesis.Layer;
 import granary.protocol.membership.Directory;
 import granary.runtime.monitor.DefaultLogging;
 import java.io.File;
@@ -18,6 +19,9 @@ final class JavaCommand {
 
     /** Making the class cache takes about as long as a small network takes to start. */
     private static final int NODES_WORTH_A_CACHE = 32;
+
+    /** A machine with this many nodes is full whenever several of them start at once. */
+    private static final int NODES_THAT_CROWD = 32;
 
     private final NetworkFolder networkFolder;
     private final Directory directory;
@@ -53,8 +57,18 @@ final class JavaCommand {
                         ? options.onOwnMachine(node.seat().layer(), directory)
                         : options.onSharedMachine(node.seat().layer(), directory));
         words.addAll(List.of(nodeProgram.mainClass(), node.config().toString()));
-        return loggingTo(node.log(), java(detached ? List.of(SETSID.toString()) : List.of(), classPath, words))
+        var wrapper = new ArrayList<String>(detached ? List.of(SETSID.toString()) : List.of());
+        wrapper.addAll(priorityOf(node.seat().layer(), networkFolder.homes().size()));
+        return loggingTo(node.log(), java(wrapper, classPath, words))
                 .directory(node.dir().toFile());
+    }
+
+    /**
+     * A full machine is shared out by thread. Executors have a third of the work and few of the threads, so the other
+     * layers give way to them. See journal/executors-first.md.
+     */
+    static List<String> priorityOf(Layer layer, int nodesOnMachine) {
+        return layer != Layer.EXECUTION && nodesOnMachine >= NODES_THAT_CROWD ? List.of("nice", "-n", "5") : List.of();
     }
 
     static ProcessBuilder loggingTo(Path log, ProcessBuilder program) {
