@@ -465,15 +465,7 @@ public final class ClientMachine implements Machine {
     }
 
     private void fromExecutor(NodeId executor, Message message) {
-        switch (message) {
-            case ClientMessage.Outcomes outcomes ->
-                clockCheck.heard(executor, outcomes.seal().timeMillis());
-            case ClientMessage.Reply reply ->
-                clockCheck.heard(executor, reply.seal().timeMillis());
-            case ClientMessage.Feed feed ->
-                clockCheck.heard(executor, feed.page().seal().timeMillis());
-            default -> {}
-        }
+        clockCheck.heard(executor, message);
         switch (message) {
             case ClientMessage.Outcomes outcomes -> router.onOutcomes(executor, outcomes);
             case ClientMessage.Absent(var absence) -> router.resolve(executor, 1, one -> one.absent(executor, absence));

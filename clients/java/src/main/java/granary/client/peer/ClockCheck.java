@@ -1,6 +1,8 @@
 package granary.client.peer;
 
 import granary.protocol.genesis.NodeId;
+import granary.protocol.message.ClientMessage;
+import granary.protocol.message.Message;
 import granary.protocol.port.Clock;
 import java.util.Comparator;
 import java.util.List;
@@ -36,6 +38,17 @@ public final class ClockCheck {
         Heard before = latest.put(executor, new Heard(nowMillis, boundedMillis, clock.wallMillis() - boundedMillis));
         if (before != null && before.sealMillis < boundedMillis) {
             advancedMillis = nowMillis;
+        }
+    }
+
+    /** Notes the time of the message's seal, if it has one. */
+    public void heard(NodeId executor, Message message) {
+        switch (message) {
+            case ClientMessage.Outcomes outcomes ->
+                heard(executor, outcomes.seal().timeMillis());
+            case ClientMessage.Reply reply -> heard(executor, reply.seal().timeMillis());
+            case ClientMessage.Feed feed -> heard(executor, feed.page().seal().timeMillis());
+            default -> {}
         }
     }
 
