@@ -614,12 +614,9 @@ Each file says how its bug showed, what caused it, how it was fixed, what that c
 | [B2770](B2770-a-renewed-return-kept-its-old-proof.md) | A renewed return kept the proof of an ended epoch | fixed |
 | [B2771](B2771-follow-waited-on-a-replaced-key.md) | `follow` waited for ever on a replaced reading key | fixed |
 | [B2800](B2800-a-large-block-could-still-be-hidden.md) | A leader could still keep a large notarized block from the next leaders | fixed |
-<<<<<<< HEAD
 | [B2802](B2802-one-crowded-voter-let-a-block-be-hidden.md) | One crowded voter let a leader hide a large block | fixed |
-=======
 | [B2801](B2801-a-clearing-was-drafted-for-a-missing-creditor.md) | `clearing draft` never checked its creditors | fixed |
 | [B2803](B2803-an-early-search-fetched-five-copies.md) | The early search for a parcel fetched five copies of its results | fixed |
->>>>>>> main
 | [B2990](B2990-a-holder-asked-itself-for-a-damaged-piece.md) | A holder asked itself for a damaged piece, and gave up its database | fixed |
 | [B2991](B2991-ready-on-answers-that-did-not-verify.md) | An orderer was ready on answers that it could not verify | fixed |
 
