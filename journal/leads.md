@@ -154,3 +154,5 @@ Half an hour of `scripts/fuzz machines` on `34b7ffae` found nothing in 11 millio
 - With AVX2 but no FMA, the signatures' warm-up runs for ten minutes in vain. `VectorSupport` could check `UseFMA`.
 - By reading: a heavy clearing can force a thin batch, and a liar could slow a shared lane that way.
 - `scripts/release` ends with only a warning if the training of the class cache fails.
+- Fewer shared dispersers raised the simulated calm median from 254 to 300 ms, over the 10% that is allowed. One lane for each 1,600 transfers a second, and 4,000 only on a crowded machine, gave 254 again. That was not tried against the attacks.
+- `views_per_second` in a benchmark's summary is absurd if the run has a change of epoch.
