@@ -1681,3 +1681,29 @@ The test keeps its fault, its timing and its count of failed views, and now dema
 `FalseHistoryTest.anExecutorThatRetiredKeysOutvotedGoesOnOnceItHasTheHandover` first has two stolen keys halt an executor, by false roots for its last height. It then checks that the handover revives it.
 The halt needed luck. An executor checks only the first true attestation that completes its seal, and a false root from that same signer counts as equivocation, and not as a vote. Once the order of arrival changed, a thief's came first, and the victim rightly did not halt.
 The test now keeps the thieves' true attestations from the victim for one more block, so it halts in any order. The seed, the limits and the assertions are unchanged.
+
+## The second reading of these changes
+
+A model that wrote none of them read every change to an existing test between `7c23a905` and `6eaeef95`, apart from the tests of the field and of hashing. `scripts/faults` and `scripts/nemesis` are unchanged, and no seed changed.
+It also ran the old versions of seven classes on `07f8020f`. It planted no bugs.
+
+| Test | Verdict |
+|---|---|
+| `ClosedHistoryTest` | As strict. The old one could not pass once a block became final during the restart, and peers still give no block that the executor had run |
+| `PacksTest`, `FileScrubberTest`, `HiddenRefusalsTest` | As strict |
+| `PrivateFinalizationTest` | As strict. The attack and its limits are the same, though it begins later and the liars have other seats |
+| `BackPressureTest`, the flattered leader | As strict under version 2. **Looser under version 3,** where the upper limit rose from 200,000 to 286,720, and other orders gave at most 225,000 |
+| `BackPressureTest`, stalled execution | The same assertions. The two batches now share one acknowledgement, so the test no longer has batches of a tick that are acknowledged apart |
+| `FalseHistoryTest` | As strict. It has one more transfer and 50 ms before the attack |
+| The tests that now have one disperser | As strict for the own lane. With the standard charter, the old `CrowdedLaneTest`, `WrongClocksTest` and `PartlySuspendedLaneTest` still pass, but nothing runs them so any more. The old `SuspendedLaneTest` and three cases of `OwnLaneTest` fail, as expected if a second disperser takes the parcel. `HsmGatewayIT` was only read |
+| The three tests of a stall | Stricter: no copy at all, after the same stall |
+| The false promise | As strict |
+| `CrowdedClientsTest` | **A gap.** Its replacements have no crowded machine, and the silent disperser is now a scripted one. The old stall still passes, and the silent disperser now costs 1.1 s, where the test demanded 2.1 to 3 s |
+| `DispersalTest` | The rule changed. The new test shows that a guest is refused at some point, but not that this point is its reservation |
+| `DeferredAcknowledgementsTest` | Unchanged after all. The change that is described above was taken back in `e6d9abbb` |
+
+Three changes were not listed above:
+
+- **`VoteExchangeTest`'s count of a view's messages is looser.** It demanded exactly 1,890, and now allows 1 to 1,950. The count is 1,921, which fits a leader that sends one certificate to all. That test has no fault, and the class's others are unchanged.
+- `GenesisTest`'s two tests of the order of leaders moved to `LeaderOrderTest`, which has the same sizes and laps, under both versions. That is stricter.
+- The built-in liars changed. Withholding and miscoding dispersers now promise every parcel, and flooding members submit to every disperser, which is harsher. A slow leader works out the next leaders from the blocks that it has seen, so it may aim wrongly for some laps after a restart.
