@@ -1671,11 +1671,6 @@ A member whose disperser fails now [moves to another](promised-parcels.md), and 
 - The test of a false report is now one of a false promise, with the same limits. A promise names no height, so it has two cases and not four.
 - `CrowdedClientsTest` went with the rule that it tested. Its stall is in `SharedLanesTest`, with no crowded machine, on 18 holders. A silent disperser has a tighter limit in `SecondDisperserTest`.
 - `DispersalTest` required that a disperser blames another one's member. It now requires that it serves that member only within its reservation.
-## A silent leader no longer ends the calm
-
-`DeferredAcknowledgementsTest.aSilentLeaderIsSkippedAndEndsTheCalm` demanded that nearly every orderer ask for acknowledgements again after a silent leader. [That rule was withdrawn](backlogged-lanes.md#on-an-overloaded-machine).
-The test keeps its fault, its timing and its count of failed views, and now demands that most orderers go on deferring and that the next leaders do not. A new test covers the case that needed the old rule, an empty block that a voter did not see.
-
 ## An executor that retired keys outvote
 
 `FalseHistoryTest.anExecutorThatRetiredKeysOutvotedGoesOnOnceItHasTheHandover` first has two stolen keys halt an executor, by false roots for its last height. It then checks that the handover revives it.
