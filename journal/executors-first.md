@@ -5,6 +5,7 @@ So each took 40 s to return, while another was killed every 5.5 s. Once five wer
 
 **Where a machine runs 32 nodes or more, `granary up` and the benchmark start orderers and holders at `nice 5`.** Executors and clients keep the usual priority.
 It changes no work, only who waits. It has an effect only among processes of one session or control group, which the benchmark's nodes are. Nodes in sessions of their own, as `up` starts them, get equal shares where Linux groups by session.
+`granary node run` sets no priority. Under systemd, `CPUWeight=300` in an executor's unit should do the same, which we have not measured.
 
 ## At full size
 
