@@ -13,9 +13,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvFileSource;
 
 @Cores(2)
-@Slow(seconds = 150)
+@Slow(seconds = 400)
 class ChaosRunTest {
-    private static final int SMALL_RUNS = 60;
+    private static final int SMALL_RUNS = 120;
 
     @Test
     void smallLedgersKeepEveryPromiseThroughEveryKindOfFault() {
