@@ -72,3 +72,16 @@ In the drill's restarts 45% still went in own lanes, in a run whose executors we
 A disperser that promises falsely costs more than one deadline while leaders are slow too, or executors lag. [The bound](../docs/bounded-wait.md#the-shortcut) has the terms. At a light load one disperser serves everybody, so its failure costs every member that wait once.
 
 Stalling leaders still cause some copies, and the clients' own CPU was not lowered. No search for new attacks has been run against these rules.
+
+## What waits in a swamped lane
+
+`NoCliffTest.copiesDoNotWaitForALaneThatHasSlowedDown` failed at `6271d9017`, with a light member's p99 of 2,055 ms against 2,000. A swamped disperser went on dispersing for a deadline what it had told its clients to copy. It now drops that at once.
+
+| Worst p99, ms | Seed 6 | Seed 7 | Seed 8 |
+|---|---:|---:|---:|
+| Before | 2,054 | 1,261 | 1,706 |
+| Two members swamp a lane; a longer refusal; or light members copy whatever is not promised | the same | the same | the same |
+| Without B2802's fix | 1,753 | 1,142 | 1,949 |
+| **The waiting parcels are dropped** | 1,546 | 1,502 | 1,634 |
+
+The gain is no larger than the difference between seeds, so the test may still be near its limit.

@@ -69,6 +69,10 @@ public final class SharedDisperser implements Disperser.Owner {
 
         @Override
         public boolean isWanted() {
+            // The clients of a swamped lane have been told to copy what waits in it.
+            if (replies.areSent() && takenMillis <= swampedMillis) {
+                return false;
+            }
             Timing timing = identity.epoch().timing();
             boolean isKept = promised && takenMillis > withdrawnMillis;
             return host.clock().steadyMillis() - takenMillis
