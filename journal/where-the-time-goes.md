@@ -65,10 +65,9 @@ So the machines are busy, and each must be given less to do. [Compiling once](co
 
 In the first five runs the probe asked each node for its first page of metrics during the load, which costs about 7 CPU seconds in all. It now does that in the warm-up.
 
-## After: release 0.5.0
+## First steps: cheaper restarts
 
-This release [fetches in bulk](bulk-fetching.md), [starts executors sooner](executor-start.md), [compiles once](compile-once.md), [defers acknowledgements](deferred-acknowledgements.md) and has [patient clients](patient-clients.md).
-**The released code itself was not timed.** Its clients wait 3.5 s at most, where those of `463bff44` and `382fd315` wait 10 s, and it has a few later fixes.
+These commits [fetch in bulk](bulk-fetching.md), [start executors sooner](executor-start.md), [compile once](compile-once.md), [defer acknowledgements](deferred-acknowledgements.md) and have [patient clients](patient-clients.md).
 
 The table is of `463bff44`: one run for each column, after a warm-up of 45 s, on another machine with only AVX2. The limits are as above.
 
@@ -136,7 +135,7 @@ The restarts alone ran on four machines, and mostly not by turns:
 
 [Compiling once](compile-once.md#at-full-size) has five more, and [patient clients](patient-clients.md#results) two at 6,000 a second and the other calm run.
 
-## What stands in the way
+### What then stood in the way
 
 The collapse is shallower: the saved rate no longer falls to nothing. But every target is missed, and the late count has hardly moved.
 
@@ -146,3 +145,82 @@ The collapse is shallower: the saved rate no longer falls to nothing. But every 
 - **Overload feeds itself.** In the restarts and under the liars, 87 to 100% of the transfers go in members' own lanes, in five to twenty times as many batches as the dispersers cut.
 - **A backlog does not end for everybody.** In the whole drill the median was back at 3 s by the 170th second, while some transfers waited until after the load had ended. We suspect the busiest member, whose rate is near its reservation, but did not check.
 - **In the burst the executors are the limit.** Their workers took 7.9 cores on average, and the ledger saved 31,000 a second before and after.
+
+## The profile that guided the next steps
+
+This is `ce8b353f`, sampled with async-profiler for 20 s in a few processes of each layer. The figures are milliseconds of CPU a second in one process, calm, and in brackets under the six liars.
+
+| | In all | Loop | Workers | Disk | The largest items |
+|---|---:|---:|---:|---:|---|
+| Orderer | 128 (196) | 93 (155) | 23 | 9 | The kernel 33, the rules about 21, checking votes and certificates 15. Under the liars, acknowledgements 27 and giving places 17 |
+| Holder that does not disperse | 65 (135) | 47 (109) | 3 | 11 | The kernel 19, taking pieces 9. Under the liars, sending 24 and decoding 9 |
+| Executor | 738 (779) | 236 | 413 | 31 | Signatures 222, applying blocks 69, decoding batches 44, the register's tree 38 |
+| All clients | 2,926 (3,400) | 1,375 | 1,277 | | The kernel 1,038, signing about 600, checking seals 196 |
+
+One run showed that processors were not the whole cause. At only 2,000 a second, with 30% of the machine idle, we restarted a quarter of the orderers and holders three times. 329,378 in a million were late, and half of the transfers went in members' own lanes.
+
+## Following the bottleneck
+
+Each row is one run with only AVX2, after a warm-up of 30 or 45 s. Most are of trial merges of the commit that is named with work that landed soon after. **The host's noise is as large as most gains,** so each row says how many CPU seconds it withheld.
+
+| Code | Run | Withheld | Late in a million | Median; longest, s | In own lanes |
+|---|---|---:|---:|---|---:|
+| `ce8b353f` | Calm, 40 ms | 89 | 0 | 0.50; 1.5 | 0% |
+| | Liars | 5 | 408,699 | 1.6; 11 | 74% |
+| | Restarts | 12 | 993,280 | 15; 74 | 100% |
+| `321e5b29`, with chosen forwarders and backlogs acknowledged apart | Liars | 193 | 621,264 | 2.8; 22 | 82% |
+| `7a5f0562`, with promised parcels and collected votes | Calm, 40 ms | 251 | 478,643 | 1.9; 9.6 | 98% |
+| | Liars | 178 | 381,956 | 1.3; 11 | 93% |
+| | Restarts | 829 | 1,000,000 | 35; 87 | 94% |
+| `c9dedf95`: fewer lanes at light load | Liars | 510 | 306,243 | 1.1; 8.8 | 94% |
+| | Restarts | 428 | 953,545 | 13; 76 | 80% |
+| | A quarter restarted thrice, at 2,000 | 612 | 409,477 | 1.3; 21 | 77% |
+| `d8bd3a69` and `77078176`: shared lanes ordered oldest first, and open while executors catch up | Liars | 107 | 47,604 | 0.50; 3.9 | 0% |
+| | Restarts | 290 | 723,605 | 25; 73 | 45% |
+| That, with [executors first](executors-first.md) | Restarts | 14 | 598,230 | 3.0; 38 | 40% |
+| `1379cc1d` and `53b0fe84`, with executors first | Liars | 10 | 417 | 0.43; 2.1 | 4% |
+| | Restarts | 7 | 404,583 | 1.7; 31 | 29% |
+
+Cheaper messages and signatures hardly moved the late count by themselves. **It fell when members stayed with the shared dispersers.** Before that, a few slow seconds put every member in its own lane, and they stayed there even with a fifth of the machine idle.
+One trial merge failed to start at full size, twice. We had not kept its error, and it did not recur.
+
+## Now: against `d21de96e`
+
+No run had a violation or an unanswered transfer. The runs of `0cf72f8c` were by turns with `d21de96e` on one machine. `6271d901` ran on another, where only the liars and the idle cores were by turns.
+A star marks a run from which the host withheld over 800 CPU seconds. It withheld at most 38 from the others.
+
+| | `d21de96e` | `0cf72f8c` | `6271d901` |
+|---|---|---|---|
+| The drill: late in a million | 984,480 | 458,263 | 305,816 |
+| Over 5 s | 3,248,757 | 474,917 | 392,012 |
+| Median; longest, s | 33.8; 164 | 1.9; 75 | 1.3; 46 |
+| Late in `restart`; `slow`; `site` | 1,155,162; 391,751; 708,381 | 683,404; 326,724; 416,823 | 327,898; 338,689; 311,036 |
+| Late in `wipe`; `replace` | 375,494; 1,007,097 | 66,501; 199,938 | 37,273; 115,166 |
+| Six liars: late in a million | 998,489*; 433,552; 367,326 | | 672,008*; 13,564; 28,214 |
+| Their median, s | 6.4*; 1.8; 1.5 | | 4.7*; 0.45; 0.45 |
+| Their longest, s | 33*; 11; 11 | | 20*; 2.6; 3.8 |
+| The burst, for 50 s: late in a million | 762,118 | 8,294 | 145,361 |
+| Its worst p99, s | 41.2 | 3.3 | 13.3 |
+| Cores at 100 a second; median, ms | 13.5; 145 | 7.5; 103 | |
+| The same after a warm-up of 20 s | 16.2; 149 | | 8.7; 103 |
+
+The new liars also submit junk to every disperser. In the burst of `6271d901` a holder's sync took 24 ms, against 11 in that of `0cf72f8c`. **We do not know whether the disk or the code made it worse.**
+The drill's late counts are of transfers within their members' reservations.
+
+| The whole drill | `d21de96e` | `6271d901` |
+|---|---|---|
+| Cores of orderers; holders; executors; clients | 5.5; 10.6; 10.3; 2.4 | 4.1; 8.7; 10.9; 2.8 |
+| Threads queued for a core | 126 | 87 |
+| Mean ms: no room to send; ordering; from a block to its execution | 28,221; 1,669; 6,551 | 1,551; 869; 1,439 |
+| Half are ready after a kill, s: orderers; holders; executors | 13; 58; 52 | 9; 46; 18 |
+| Transfers in own lanes, millions | 3.8 | 1.6 |
+
+## What stands in the way
+
+All four targets are still missed.
+
+- **Restarts still take 9 cores** for compiling and starting, and [no option of the JVM helps](executors-first.md#what-did-not-help). The median holds near 1 s for the first 36 s of them, and then rises to 8 s.
+- **The drill's bursts begin on the restarts' backlog.** The longest waits stay over 20 s until about the 180th second, while the median is near 1 s. We suspect the busiest member, but did not check.
+- **Under the liars, executors fetch what was not forwarded:** over 7,000 batches, summed over the executors, while holders send 67 MB/s of pieces in bulk. The late transfers come in one or two bouts of a few seconds.
+- **A busy host undoes the gain.** With a sixth of the processors' time withheld, nearly all transfers went in own lanes again.
+- **The idle cores are 7.5, against a floor of 2:** 2.9 for orderers, 2.2 for holders and 2.1 for executors, by the probe's count.
