@@ -94,3 +94,13 @@ Fresh machines of the same sizes ran `146fbaca` once each, with no violation.
 
 The longest pause of any executor fell from 2,009 ms to 188. **But the worst p99 rose from 6.2 to 7.4 s,** for member 0, which was beyond its reservation. So the heap was not the only cause, and we have not found the other.
 Two executors again lagged to the end, and a quarter of the transfers went through members' own lanes.
+
+## One machine for each node, with version 3
+
+Ticks, batches and an executor's start have all changed since those runs. On 32 cores the 104 nodes carry about 40,000 a second, and no process there can lose unsynced writes. So three questions need more machines:
+
+1. What limits 31/60/13 between 150,000 and 250,000 a second, with executors of 8 cores and round trips of 40 ms?
+2. How soon is the offered 40,000 back after every machine loses power?
+3. Do the drill and the worst attacks leave anybody late on real TCP with 0.1% loss, when no node takes processors from another?
+
+The smallest answer is again one machine for each node, of the manual's least sizes.
