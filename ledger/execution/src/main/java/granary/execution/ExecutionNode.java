@@ -1,26 +1,12 @@
 package granary.execution;
 
-import granary.execution.archive.Archive;
 import granary.execution.archive.GivenUpBlocks;
-import granary.execution.attest.Attestor;
-import granary.execution.catchup.HistoryRepair;
-import granary.execution.catchup.StateSyncClient;
-import granary.execution.chain.EchoedChain;
-import granary.execution.chain.LogReader;
-import granary.execution.index.EntryIndex;
-import granary.execution.ledger.Ledger;
 import granary.execution.ledger.history.HistoryFrontier;
 import granary.execution.ledger.history.LedgerHead;
 import granary.execution.ledger.history.SealedHead;
-import granary.execution.serve.EarlyWatches;
-import granary.execution.serve.OperatorRequestHandler;
-import granary.execution.supply.ExecutionQueue;
 import granary.protocol.charter.Charter;
 import granary.protocol.evidence.Evidence;
-import granary.protocol.evidence.store.EvidenceStore;
-import granary.protocol.follow.ChainFollower;
 import granary.protocol.genesis.ClientId;
-import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
@@ -33,14 +19,10 @@ import granary.protocol.port.Host;
 import granary.protocol.port.NodeIdentity;
 import granary.protocol.port.NodeMachine;
 import granary.protocol.register.OpeningAccounts;
-import granary.protocol.request.Priority;
-import granary.protocol.rows.TieredDisk;
 import granary.protocol.state.Attestation;
-import granary.protocol.verify.Verifier;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -71,24 +53,7 @@ public final class ExecutionNode implements NodeMachine {
     private final Host host;
 
     private final OpeningAccounts opening;
-    private final Archive archive;
-    private final EntryIndex index;
-    private final EchoedChain chain;
-    private final ChainFollower follower;
-    private final ExecutionQueue supply;
-    private final Attestor attestor;
-    private final LogReader reader;
-    private final StateSyncClient stateSyncClient;
-    private final HistoryRepair repair;
-    private final ExecutorHistory history;
-    private final EvidenceStore evidenceStore;
-    private final ClientRouter clients;
-    private final NodeRouter nodes;
-    private final Replica.Context replicaContext;
-    private final ExecutionReporter reports;
-    private final VoidBatchReporter voidBatches;
-    private final EarlyWatches earlyWatches;
-    private final LedgerStatus ledgerStatus;
+    private final ExecutorParts parts;
     private final long heapBytes;
     private NodeIdentity identity;
     private HeapRequirement heap;
@@ -120,82 +85,31 @@ public final class ExecutionNode implements NodeMachine {
         this.host = host;
         this.opening = opening;
         heap = HeapRequirement.after(identity.epoch(), identity.epoch().terms(), opening, tuning);
-        Verifier verifier = identity.verifier();
-        Epoch epoch = identity.epoch();
-
-        TieredDisk disk = ExecutorHistory.tiered(identity, database);
-        evidenceStore = new EvidenceStore(disk);
-        evidenceStore.enter(verifier);
-        var events = new Events();
-        archive = new Archive(identity, host, disk);
-        index = new EntryIndex(host, disk, archive, tuning.indexing(), tuning.segmentBlocks());
-        chain = new EchoedChain(
-                identity,
-                host,
-                disk,
-                evidenceStore,
-                archive::checkpointBlock,
-                tuning.snapshots().lagBlocks(),
-                events);
-        history = new ExecutorHistory(identity, host, disk, archive, index, chain);
-        follower = chain.follower();
-        supply = new ExecutionQueue(identity, host, Priority.LIVE, evidenceStore, events);
-        attestor = new Attestor(identity, host, evidenceStore, events);
-        reader = chain.reader(supply, events::logGrew);
-        repair = new HistoryRepair(
-                identity,
-                host,
-                evidenceStore,
-                chain,
-                archive,
-                index,
-                history.repair(),
-                tuning.snapshots().stallMillis(),
-                seed -> Ledger.open(epoch, opening, seed));
-        stateSyncClient = new StateSyncClient(identity, host, archive, index, repair, tuning.snapshots(), events);
-        var operators = new OperatorRequestHandler(host, archive, evidenceStore);
-        reports = new ExecutionReporter(epoch, host);
-        voidBatches = new VoidBatchReporter(epoch, host.network());
-        replicaContext =
-                new Replica.Context(host, tuning, reports, archive, index, chain, supply, reader, attestor, events);
-        earlyWatches = new EarlyWatches();
-        Supplier<Optional<Replica>> running = () -> Optional.ofNullable(replica);
-        nodes = new NodeRouter(
-                host,
-                epoch.timing(),
-                chain,
-                supply,
-                attestor,
-                stateSyncClient,
-                repair,
-                history.repair(),
-                voidBatches,
-                running);
-        clients = new ClientRouter(host.monitor(), earlyWatches, operators, chain.server(), chain.recovery(), running);
-        ledgerStatus = new LedgerStatus(follower, archive, index, stateSyncClient, repair);
+        parts = new ExecutorParts(
+                identity, host, database, opening, tuning, new Events(), () -> Optional.ofNullable(replica));
     }
 
     @Override
     public void start() {
         if (hasLeft()) {
-            chain.leave();
+            parts.chain.leave();
             return;
         }
-        if (identity.isSeated() && chain.status().wasLostAtStart()) {
+        if (identity.isSeated() && parts.chain.status().wasLostAtStart()) {
             host.monitor().count("disk_losses", 1);
             host.monitor()
                     .warn(
                             "its disk was lost or is old, or its mark is gone. It recovers from its peers; check the disk");
         }
         haltIfGivenUp();
-        chain.start();
-        history.start();
+        parts.chain.start();
+        parts.history.start();
         load();
         host.clock().every(TICK_MILLIS, () -> {
-            chain.tick();
+            parts.chain.tick();
             withReplica(this::tick);
-            supply.tick(replica != null && replica.isAtTip());
-            history.tick(replica);
+            parts.supply.tick(replica != null && replica.isAtTip());
+            parts.history.tick(replica);
         });
     }
 
@@ -204,64 +118,64 @@ public final class ExecutionNode implements NodeMachine {
         identity = next;
 
         if (hasLeft()) {
-            chain.leave();
+            parts.chain.leave();
             stopLedger();
             return;
         }
-        evidenceStore.enter(next.verifier());
-        heap = HeapRequirement.after(next.epoch(), next.epoch().terms(), opening, replicaContext.tuning());
+        parts.evidenceStore.enter(next.verifier());
+        heap = HeapRequirement.after(next.epoch(), next.epoch().terms(), opening, parts.replicaContext.tuning());
         lackOf(heap)
                 .ifPresent(
                         lack -> host.monitor().warn("this executor's heap is too small for the new epoch, so " + lack));
-        archive.enter(next.epoch());
-        reports.enter(next.epoch());
-        voidBatches.enter(next.epoch());
-        attestor.enter(next);
-        repair.enter(next);
-        history.repair().enter(next);
-        stateSyncClient.enter(next);
+        parts.archive.enter(next.epoch());
+        parts.reports.enter(next.epoch());
+        parts.voidBatches.enter(next.epoch());
+        parts.attestor.enter(next);
+        parts.repair.enter(next);
+        parts.history.repair().enter(next);
+        parts.stateSyncClient.enter(next);
         withReplica(current -> current.enter(next));
-        supply.enter(next.verifier());
+        parts.supply.enter(next.verifier());
         if (resumesInNextEpoch) {
             // If its data is really wrong, it will halt again.
             resumesInNextEpoch = false;
             haltedBecause = null;
             LOG.warn("The epoch in which this executor halted has ended, so it loads its ledger again.");
-            archive.afterWritten(this::load);
+            parts.archive.afterWritten(this::load);
         }
         haltIfGivenUp();
         // This comes last, because it lets the ledger run on.
-        chain.enter(next);
+        parts.chain.enter(next);
     }
 
     @Override
     public void receive(Peer sender, Message message) {
         if (message instanceof ChainMessage about && !(about instanceof ChainMessage.Notarized)) {
-            chain.receive(sender, about);
+            parts.chain.receive(sender, about);
         } else if (sender instanceof ClientId client) {
-            clients.route(client, message);
+            parts.clients.route(client, message);
         } else {
-            nodes.route(sender, message);
+            parts.nodes.route(sender, message);
         }
     }
 
     @Override
     public void connected(Peer peer) {
-        chain.connected(peer);
-        stateSyncClient.connected(peer);
-        supply.connected(peer);
+        parts.chain.connected(peer);
+        parts.stateSyncClient.connected(peer);
+        parts.supply.connected(peer);
         if (peer instanceof NodeId node && node.layer() == Layer.ORDERING) {
-            withReplica(current -> reports.onConnected(node, current.height()));
+            withReplica(current -> parts.reports.onConnected(node, current.height()));
         }
     }
 
     @Override
     public void disconnected(Peer peer) {
-        chain.server().disconnected(peer);
+        parts.chain.server().disconnected(peer);
         if (peer instanceof ClientId client) {
-            clients.disconnected(client);
+            parts.clients.disconnected(client);
         } else if (peer instanceof NodeId node) {
-            chain.recovery().doubtStopOf(node);
+            parts.chain.recovery().doubtStopOf(node);
         }
     }
 
@@ -274,9 +188,9 @@ public final class ExecutionNode implements NodeMachine {
         if (haltedBecause != null) {
             return new NodeStatus(NodeStatus.State.HALTED, lastHeight, haltedBecause);
         }
-        NodeStatus status = history.amend(
-                chain.status().amend(ledgerStatus.of(replica, lastHeight)),
-                chain.status().wasLostAtStart());
+        NodeStatus status = parts.history.amend(
+                parts.chain.status().amend(parts.ledgerStatus.of(replica, lastHeight)),
+                parts.chain.status().wasLostAtStart());
         return lackOf(heap).map(status::adding).orElse(status);
     }
 
@@ -290,7 +204,7 @@ public final class ExecutionNode implements NodeMachine {
     /** Its predecessors will leave, so it must have the whole chain, every result and the key logs, as well as the state. */
     @Override
     public Optional<String> obstacleTo(Charter charter) {
-        var needed = HeapRequirement.after(identity.epoch(), charter.terms(), opening, replicaContext.tuning());
+        var needed = HeapRequirement.after(identity.epoch(), charter.terms(), opening, parts.replicaContext.tuning());
         NodeStatus status = status();
         if (!needed.isMetBy(heapBytes)) {
             return lackOf(needed);
@@ -298,7 +212,7 @@ public final class ExecutionNode implements NodeMachine {
         if (!status.verified() || !isComplete()) {
             return Optional.of(status.detail());
         }
-        return attestor.lastSeal().isEmpty()
+        return parts.attestor.lastSeal().isEmpty()
                 ? Optional.of("its state has yet to match a seal of this epoch")
                 : Optional.empty();
     }
@@ -307,9 +221,9 @@ public final class ExecutionNode implements NodeMachine {
     public boolean isComplete() {
         return replica != null
                 && replica.height() >= identity.epoch().start().height()
-                && archive.gap().isClosed()
-                && chain.isComplete()
-                && history.isIntact();
+                && parts.archive.gap().isClosed()
+                && parts.chain.isComplete()
+                && parts.history.isIntact();
     }
 
     private boolean hasLeft() {
@@ -317,36 +231,36 @@ public final class ExecutionNode implements NodeMachine {
     }
 
     private void tick(Replica current) {
-        reports.tick(current.height());
-        voidBatches.forgetEnded(follower.tip().timeMillis());
-        attestor.tick();
-        repair.stopUnless(replayed -> heap.hasRoomToReplay(
+        parts.reports.tick(current.height());
+        parts.voidBatches.forgetEnded(parts.follower.tip().timeMillis());
+        parts.attestor.tick();
+        parts.repair.stopUnless(replayed -> heap.hasRoomToReplay(
                 heapBytes, current.size(), replayed.orElse(current.size().withoutWindows())));
-        stateSyncClient.tick();
-        withReplica(survivor -> survivor.tick(stateSyncClient.wantsReplayPaused()));
+        parts.stateSyncClient.tick();
+        withReplica(survivor -> survivor.tick(parts.stateSyncClient.wantsReplayPaused()));
     }
 
     private void load() {
-        archive.restore(opening, restored -> {
+        parts.archive.restore(opening, restored -> {
             if (haltedBecause != null || hasLeft()) {
                 return;
             }
             LedgerHead head = restored.ledger().head();
-            replica = new Replica(replicaContext, identity, restored);
-            history.checkpoints().onLedgerLoaded(head.height());
-            earlyWatches.handTo(replica.clients());
+            replica = new Replica(parts.replicaContext, identity, restored);
+            parts.history.checkpoints().onLedgerLoaded(head.height());
+            parts.earlyWatches.handTo(replica.clients());
             if (head.height() > 0) {
-                attestor.attest(
+                parts.attestor.attest(
                         head,
                         restored.checkpoint().finalization(),
-                        follower.tip().height());
+                        parts.follower.tip().height());
             }
-            chain.onSealed(head.header());
+            parts.chain.onSealed(head.header());
         });
     }
 
     private void haltIfGivenUp() {
-        GivenUpBlocks.in(archive.blocks(), identity.verifier()).ifPresent(lost -> {
+        GivenUpBlocks.in(parts.archive.blocks(), identity.verifier()).ifPresent(lost -> {
             host.monitor().count("alarm.outvoted", 1);
             halt(
                     "a forced recovery has given up the blocks that it ran from height %d on, which 'granary recovery given-up' lists"
@@ -366,8 +280,8 @@ public final class ExecutionNode implements NodeMachine {
     }
 
     private void stopLedger() {
-        stateSyncClient.stop();
-        repair.stop();
+        parts.stateSyncClient.stop();
+        parts.repair.stop();
         closeReplica();
     }
 
@@ -377,9 +291,9 @@ public final class ExecutionNode implements NodeMachine {
             current.close();
         });
         replica = null;
-        reader.stop();
-        history.checkpoints().onLedgerClosed();
-        attestor.reset();
+        parts.reader.stop();
+        parts.history.checkpoints().onLedgerClosed();
+        parts.attestor.reset();
     }
 
     private void withReplica(Consumer<Replica> action) {
@@ -389,12 +303,7 @@ public final class ExecutionNode implements NodeMachine {
     }
 
     /** Handles the events that the node's parts report, and answers their queries. */
-    private final class Events
-            implements ExecutionQueue.Listener,
-                    Attestor.Listener,
-                    StateSyncClient.Listener,
-                    EchoedChain.Listener,
-                    Replica.Listener {
+    private final class Events implements ExecutorParts.Listener {
         @Override
         public void logGrew() {
             withReplica(Replica::advance);
@@ -407,14 +316,14 @@ public final class ExecutionNode implements NodeMachine {
 
         @Override
         public void finished(LedgerHead head) {
-            withReplica(current -> history.checkpoints().ran(head, current.stateSyncServer()));
+            withReplica(current -> parts.history.checkpoints().ran(head, current.stateSyncServer()));
         }
 
         @Override
         public void unfinishedBlockLost() {
             host.monitor().count("unfinished_blocks_dropped", 1);
-            stateSyncClient.stop();
-            restartAfter(archive::afterWritten);
+            parts.stateSyncClient.stop();
+            restartAfter(parts.archive::afterWritten);
         }
 
         @Override
@@ -438,7 +347,7 @@ public final class ExecutionNode implements NodeMachine {
 
         @Override
         public void foundVoidBatch(Evidence.VoidBatch evidence) {
-            voidBatches.report(evidence, follower.tip().timeMillis());
+            parts.voidBatches.report(evidence, parts.follower.tip().timeMillis());
         }
 
         @Override
@@ -472,12 +381,12 @@ public final class ExecutionNode implements NodeMachine {
 
         @Override
         public long tipHeight() {
-            return follower.tip().height();
+            return parts.follower.tip().height();
         }
 
         @Override
         public boolean isInPresentEpoch() {
-            return follower.hasHeardPresentQuorum();
+            return parts.follower.hasHeardPresentQuorum();
         }
 
         @Override
@@ -487,7 +396,7 @@ public final class ExecutionNode implements NodeMachine {
 
         @Override
         public boolean awaitsFiling() {
-            return history.isBackedUp();
+            return parts.history.isBackedUp();
         }
 
         @Override
