@@ -25,6 +25,17 @@ test('short volumes name another network', () => {
   assert.throws(() => Genesis.inspect(JSON.stringify(changed)), /has been changed/);
 });
 
+test('pruning names another network', () => {
+  const network = '580bf1298db0d4a0c64803944909544c4128641f089521614a92657678a5eb96';
+  const changed = {
+    ...JSON.parse(GENESIS_JSON),
+    protocol_version: 3,
+    pruning: { archivers: [0, 2], keep_seconds: 60 },
+  };
+
+  assert.equal(Genesis.inspect(JSON.stringify({ ...changed, network })).genesis.network, network);
+});
+
 test('a genesis file that was changed is refused, unless only an address was', () => {
   const executor = GENESIS.execution.keys[0] as string;
   const changes = [

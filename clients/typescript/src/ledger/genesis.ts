@@ -72,11 +72,12 @@ const Founding = struct({
   capacity: Capacity,
 });
 
-/** What version 3 appends. The keys are a pair for each member, and a missing observer's is all zeros. */
+/** What version 3 appends. The keys are a pair for each member, and a missing observer's is all zeros. Pruning has one entry or none. */
 const Additions = struct({
   volumeBlocks: i32,
   trial: u8,
   keys: rest(struct({ governanceKey: publicKey, observerKey: publicKey })),
+  pruning: rest(struct({ archivers: list(u8, u8), keepSeconds: i32 })),
 });
 type Founding = ValueOf<typeof Founding> & ValueOf<typeof Additions>;
 
@@ -205,7 +206,7 @@ function laterKeysOf({ keys, members }: Founding): Hex[] {
 
 /** Whether it has anything that version 2 has no place for. Every later genesis that is safe does. */
 function hasAdditions(founding: Founding): boolean {
-  return founding.trial === 1 || laterKeysOf(founding).length > 0;
+  return founding.trial === 1 || founding.pruning.length > 0 || laterKeysOf(founding).length > 0;
 }
 
 function networkOf(founding: Founding): Hex {
@@ -221,7 +222,8 @@ function networkOf(founding: Founding): Hex {
 function readFounding(file: JsonObject): Founding {
   const layers = ['ordering', 'storage', 'execution'];
   const header = ['protocol_version', 'network', 'name', 'created_millis', 'timing', 'accounts', 'accounts_hash'];
-  allowOnly(file, ...header, 'capacity', 'members', ...layers, 'payment_keys', 'volume_blocks', 'trial', 'signatures');
+  const optional = ['payment_keys', 'volume_blocks', 'trial', 'pruning', 'signatures'];
+  allowOnly(file, ...header, 'capacity', 'members', ...layers, ...optional);
   wellFormed(file.trial === undefined || file.trial === true, 'trial can only be true');
   const timing = objectIn(file, 'timing');
   allowOnly(timing, 'id_window_millis', 'id_skew_millis', 'batch_lifetime_millis', 'tick_millis', 'delay_millis');
@@ -249,7 +251,14 @@ function readFounding(file: JsonObject): Founding {
     volumeBlocks: file.volume_blocks === undefined ? STANDARD_VOLUME_BLOCKS : numberIn(file, 'volume_blocks'),
     trial: file.trial ? 1 : 0,
     keys: objectsIn(file, 'members').map(readLaterKeys),
+    pruning: file.pruning === undefined ? [] : [readPruning(objectIn(file, 'pruning'))],
   };
+}
+
+/** Pruning changes no proof, so only the network's hash needs it. */
+function readPruning(pruning: JsonObject): Founding['pruning'][number] {
+  allowOnly(pruning, 'archivers', 'keep_seconds');
+  return { archivers: numbersIn(pruning, 'archivers'), keepSeconds: numberIn(pruning, 'keep_seconds') };
 }
 
 function readLaterKeys(member: JsonObject): Founding['keys'][number] {

@@ -17,6 +17,7 @@ import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.Member;
 import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.Pruning;
 import granary.protocol.genesis.Role;
 import granary.protocol.genesis.Seat;
 import granary.protocol.genesis.Terms;
@@ -43,6 +44,7 @@ import java.util.TreeMap;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -67,6 +69,7 @@ public final class LocalAmendment {
     private final Consumer<String> progress;
     private final long deadlineMillis;
     private @Nullable LocalRecovery recovery;
+    private UnaryOperator<Pruning> pruning = UnaryOperator.identity();
 
     /** @param timeout after which the charter lapses, unless it has been enacted */
     public LocalAmendment(
@@ -82,6 +85,11 @@ public final class LocalAmendment {
     /** Makes {@link #enact} go without the orderers. It then starts those that are down. */
     public void recoverBy(LocalRecovery way) {
         recovery = way;
+    }
+
+    /** Makes {@link #enact} change the setting for pruning too. */
+    public void changePruning(UnaryOperator<Pruning> change) {
+        pruning = change;
     }
 
     /** Returns once the new epoch has begun, or else with the reason for which the nodes would refuse the charter, having changed nothing. */
@@ -123,7 +131,7 @@ public final class LocalAmendment {
             }
             var draft = AmendmentDraft.of(
                     roster.directory().verifier(),
-                    TermsChange.of(seats, capacity, participants, version),
+                    TermsChange.of(seats, capacity, participants, version).withPruning(pruning),
                     List.copyOf(seeds.keySet()),
                     roster.directory().overtakingDeadline(deadlineMillis));
             Optional<AmendmentRefusal> refusal = draft.refusal(System.currentTimeMillis())

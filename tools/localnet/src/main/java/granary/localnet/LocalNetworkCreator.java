@@ -67,7 +67,8 @@ final class LocalNetworkCreator {
                         members.members(),
                         committees(ports),
                         accounts.pin())
-                .with(plan.terms().volumes());
+                .with(plan.terms().volumes())
+                .with(plan.terms().pruning());
         AccountsFile.writeBeside(accounts, networkFolder.genesis());
         GenesisFile.write(members.sign(genesis), networkFolder.genesis());
         genesis.nodes().parallelStream().forEach(node -> createNode(genesis, node));

@@ -103,6 +103,11 @@ public record NodeReport(
                 : Optional.of("http://" + OperatorHttpServer.LOOPBACK + ":" + port + "/metrics");
     }
 
+    /** The lowest block that the node says it keeps. */
+    public long oldestHeight() {
+        return Math.max(1, metrics.getOrDefault(NodeStatus.OLDEST_HEIGHT, 1L));
+    }
+
     public boolean isStopped() {
         return state.equals(STOPPED);
     }

@@ -1,5 +1,6 @@
 package granary.localnet;
 
+import granary.protocol.genesis.Pruning;
 import granary.protocol.genesis.Volumes;
 import granary.runtime.SetupException;
 import java.io.IOException;
@@ -32,6 +33,10 @@ public final class PlanFile {
             // The plans of release 0.2 lack this field.
             if (plan.path("terms") instanceof ObjectNode terms && !terms.has("volume_blocks")) {
                 terms.put("volume_blocks", Volumes.STANDARD.blocks());
+            }
+            // Those of releases before 0.5 lack this one.
+            if (plan.path("terms") instanceof ObjectNode terms && !terms.has("pruning")) {
+                terms.set("pruning", JSON.valueToTree(Pruning.NONE));
             }
             return JSON.treeToValue(plan, NetworkPlan.class);
         } catch (IOException e) {

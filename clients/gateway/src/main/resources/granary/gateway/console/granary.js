@@ -6480,7 +6480,8 @@ var Founding = struct({
 var Additions = struct({
   volumeBlocks: i32,
   trial: u8,
-  keys: rest(struct({ governanceKey: publicKey, observerKey: publicKey }))
+  keys: rest(struct({ governanceKey: publicKey, observerKey: publicKey })),
+  pruning: rest(struct({ archivers: list(u8, u8), keepSeconds: i32 }))
 });
 var WithAdditions = struct({ founding: Founding, additions: Additions });
 var WithShortVolumes = struct({ founding: Founding, volumeBlocks: i32 });
@@ -6582,7 +6583,7 @@ function laterKeysOf({ keys, members }) {
   ]);
 }
 function hasAdditions(founding) {
-  return founding.trial === 1 || laterKeysOf(founding).length > 0;
+  return founding.trial === 1 || founding.pruning.length > 0 || laterKeysOf(founding).length > 0;
 }
 function networkOf(founding) {
   if (hasAdditions(founding)) {
@@ -6594,7 +6595,8 @@ function networkOf(founding) {
 function readFounding(file) {
   const layers = ["ordering", "storage", "execution"];
   const header = ["protocol_version", "network", "name", "created_millis", "timing", "accounts", "accounts_hash"];
-  allowOnly(file, ...header, "capacity", "members", ...layers, "payment_keys", "volume_blocks", "trial", "signatures");
+  const optional2 = ["payment_keys", "volume_blocks", "trial", "pruning", "signatures"];
+  allowOnly(file, ...header, "capacity", "members", ...layers, ...optional2);
   wellFormed(file.trial === void 0 || file.trial === true, "trial can only be true");
   const timing = objectIn(file, "timing");
   allowOnly(timing, "id_window_millis", "id_skew_millis", "batch_lifetime_millis", "tick_millis", "delay_millis");
@@ -6621,8 +6623,13 @@ function readFounding(file) {
     capacity: readCapacity(objectIn(file, "capacity")),
     volumeBlocks: file.volume_blocks === void 0 ? STANDARD_VOLUME_BLOCKS : numberIn(file, "volume_blocks"),
     trial: file.trial ? 1 : 0,
-    keys: objectsIn(file, "members").map(readLaterKeys)
+    keys: objectsIn(file, "members").map(readLaterKeys),
+    pruning: file.pruning === void 0 ? [] : [readPruning(objectIn(file, "pruning"))]
   };
+}
+function readPruning(pruning) {
+  allowOnly(pruning, "archivers", "keep_seconds");
+  return { archivers: numbersIn(pruning, "archivers"), keepSeconds: numberIn(pruning, "keep_seconds") };
 }
 function readLaterKeys(member) {
   const governanceKey = hexIn(member, member.governance_key === void 0 ? "client_key" : "governance_key", 32);

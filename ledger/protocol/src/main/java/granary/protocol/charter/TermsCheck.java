@@ -226,9 +226,12 @@ public final class TermsCheck {
         if (!ProtocolVersions.runs(next.version())) {
             return Optional.empty();
         }
-        if (next.extension().length() > 0) {
+        if (!next.extension().equals(next.pruning().asExtension())) {
             return Reason.BAD_PARAMETERS.because("it has parameters that version " + next.version() + " does not know");
         }
-        return next.capacity().misfit(next.members().size(), next.storage()).flatMap(Reason.BAD_PARAMETERS::because);
+        return next.capacity()
+                .misfit(next.members().size(), next.storage())
+                .or(() -> next.pruning().misfit(next.version(), next.execution()))
+                .flatMap(Reason.BAD_PARAMETERS::because);
     }
 }

@@ -1,6 +1,5 @@
 package granary.protocol.genesis;
 
-import granary.protocol.codec.Bytes;
 import granary.protocol.codec.Encodable;
 import granary.protocol.codec.LayoutWriter;
 import granary.protocol.codec.MalformedException;
@@ -34,6 +33,7 @@ public final class Genesis extends Epoch implements Encodable {
         Volumes volumes = Volumes.STANDARD;
         boolean predatesPaymentKeys;
         boolean trial;
+        Pruning pruning = Pruning.NONE;
         Map<Integer, PublicKey> observerKeys = Map.of();
     }
 
@@ -73,16 +73,25 @@ public final class Genesis extends Epoch implements Encodable {
         MalformedException.require(accounts.count() > 0, "there must be at least one account");
         this.choices = choices;
         checkOwnersAndKeys();
-        capacity.misfit(members.size(), storage()).ifPresent(problem -> {
-            throw new MalformedException(problem);
-        });
+        capacity.misfit(members.size(), storage())
+                .or(() -> choices.pruning.misfit(choices.version, execution()))
+                .ifPresent(problem -> {
+                    throw new MalformedException(problem);
+                });
         List<CharteredObserver> observers = new TreeMap<>(choices.observerKeys)
                 .entrySet().stream()
                         .map(own ->
                                 new CharteredObserver(members.get(own.getKey()).name(), own.getValue()))
                         .toList();
         terms = new Terms(
-                choices.version, members, ordering(), storage(), execution(), capacity, observers, Bytes.EMPTY);
+                choices.version,
+                members,
+                ordering(),
+                storage(),
+                execution(),
+                capacity,
+                observers,
+                choices.pruning.asExtension());
         this.name = name;
         this.createdMillis = createdMillis;
         this.timing = timing;
@@ -138,6 +147,11 @@ public final class Genesis extends Epoch implements Encodable {
     /** Returns a genesis that differs only in the length of its volumes, and so names another network. */
     public Genesis with(Volumes other) {
         return changed(next -> next.volumes = other);
+    }
+
+    /** Returns a genesis that differs only in what it prunes, and so names another network. */
+    public Genesis with(Pruning other) {
+        return changed(next -> next.pruning = other);
     }
 
     /** Returns a genesis that differs only in the version of the protocol that it starts with, and so names another network. */
@@ -232,6 +246,7 @@ public final class Genesis extends Epoch implements Encodable {
                 out.put(members().get(member).governanceKey())
                         .put(observerKeyOf(member).orElse(PublicKey.NONE));
             }
+            out.raw(terms.extension().array());
         } else if (!volumes().equals(Volumes.STANDARD)) {
             out.i32(volumes().blocks());
         }
@@ -243,6 +258,7 @@ public final class Genesis extends Epoch implements Encodable {
         next.volumes = choices.volumes;
         next.predatesPaymentKeys = choices.predatesPaymentKeys;
         next.trial = choices.trial;
+        next.pruning = choices.pruning;
         next.observerKeys = choices.observerKeys;
         change.accept(next);
         return new Genesis(
@@ -259,6 +275,7 @@ public final class Genesis extends Epoch implements Encodable {
     /** Whether it has anything that version 2 has no place for. Every later genesis without hazards does. */
     private boolean hasAdditions() {
         return isTrial()
+                || choices.pruning.prunes()
                 || !choices.observerKeys.isEmpty()
                 || !members().stream().allMatch(Member::governsByClientKey);
     }

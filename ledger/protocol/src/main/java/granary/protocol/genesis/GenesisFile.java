@@ -48,6 +48,9 @@ public final class GenesisFile {
     private static final String GOVERNANCE_KEY = "governance_key";
     private static final String OBSERVER_KEY = "observer_key";
 
+    /** Only a network that prunes from its start has this field. */
+    private static final String PRUNING = "pruning";
+
     private static final JsonMapper JSON = JsonMapper.builder()
             .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
             .enable(SerializationFeature.INDENT_OUTPUT)
@@ -74,6 +77,8 @@ public final class GenesisFile {
 
     record CapacityEntry(
             int perSecond, List<Integer> reservations, List<Integer> dispersers, List<RecordLimits> limits) {}
+
+    record PruningEntry(List<Integer> archivers, int keepSeconds) {}
 
     record MemberEntry(String name, String clientKey) {}
 
@@ -148,11 +153,13 @@ public final class GenesisFile {
             Volumes volumes = volumeBlocks == null ? Volumes.STANDARD : new Volumes(volumeBlocks.intValue());
             JsonNode trial = fields.remove(TRIAL);
             MalformedException.require(trial == null || trial.equals(BooleanNode.TRUE), TRIAL + " can only be true");
+            JsonNode pruning = fields.remove(PRUNING);
             Map<Integer, PublicKey> governanceKeys = takeKeys(fields, GOVERNANCE_KEY);
             Map<Integer, PublicKey> observerKeys = takeKeys(fields, OBSERVER_KEY);
             Document document = JSON.treeToValue(fields, Document.class);
             Genesis read = toGenesis(document, governanceKeys)
                     .with(volumes)
+                    .with(pruning == null ? Pruning.NONE : pruning(JSON.treeToValue(pruning, PruningEntry.class)))
                     .asTrial(trial != null)
                     .withObserverKeys(observerKeys);
             MalformedException.require(
@@ -208,6 +215,10 @@ public final class GenesisFile {
         }
         if (!genesis.volumes().equals(Volumes.STANDARD)) {
             fields.put(VOLUME_BLOCKS, genesis.volumes().blocks());
+        }
+        Pruning pruning = genesis.terms().pruning();
+        if (pruning.prunes()) {
+            fields.putPOJO(PRUNING, new PruningEntry(pruning.archivers(), pruning.keepSeconds()));
         }
         signed.signatures()
                 .forEach((member, signature) ->
@@ -284,6 +295,13 @@ public final class GenesisFile {
             signatures.put(entry.member(), Signature.of(HexFormat.of().parseHex(hex)));
         }
         return signatures;
+    }
+
+    private static Pruning pruning(@Nullable PruningEntry entry) {
+        List<Integer> archivers =
+                present(entry).archivers().stream().map(GenesisFile::present).toList();
+        MalformedException.require(!archivers.isEmpty(), PRUNING + " needs archivers");
+        return new Pruning(archivers, present(entry).keepSeconds());
     }
 
     private static Capacity capacity(CapacityEntry entry) {

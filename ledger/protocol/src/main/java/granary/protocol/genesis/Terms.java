@@ -19,7 +19,7 @@ import java.util.stream.IntStream;
  * amendment that proposes them.
  *
  * @param version the version of the protocol's rules
- * @param extension parameters that a later version adds. A release that lacks the version can still check the charter's signatures
+ * @param extension parameters that came after version 2, of which {@link #pruning} is the first. A release that lacks the version can still check the charter's signatures
  */
 public record Terms(
         int version,
@@ -158,6 +158,14 @@ public record Terms(
 
     public Terms withObservers(List<CharteredObserver> others) {
         return new Terms(version, members, ordering, storage, execution, capacity, others, extension);
+    }
+
+    public Pruning pruning() {
+        return Pruning.in(extension);
+    }
+
+    public Terms withPruning(Pruning other) {
+        return new Terms(version, members, ordering, storage, execution, capacity, observers, other.asExtension());
     }
 
     public Terms withVersion(int other) {

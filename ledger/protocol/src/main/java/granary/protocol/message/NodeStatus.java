@@ -14,6 +14,9 @@ public record NodeStatus(State state, long height, String detail, boolean verifi
     /** How the detail begins while an orderer waits for a fence. */
     public static final String LOST_VOTES = "its disk was lost or is old";
 
+    /** The gauge with the lowest block that a node keeps. A node that has pruned nothing need not set it. */
+    public static final String OLDEST_HEIGHT = "history.oldest_height";
+
     /**
      * A node starts {@code CATCHING_UP}. It becomes {@code REFILLING} at the tip, and {@code READY} once it also has
      * all its history; one that lacks nothing skips the middle state. It goes back whenever it falls behind or finds a

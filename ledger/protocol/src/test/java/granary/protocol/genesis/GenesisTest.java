@@ -48,6 +48,23 @@ class GenesisTest {
     }
 
     @Test
+    void pruningIsInTheFileAndTheHashAndNeedsAnHonestArchiver() {
+        Genesis third = Samples.GENESIS.atVersion(3);
+        Genesis pruned = third.with(new Pruning(List.of(0, 2), 60));
+        String json = GenesisFile.toJson(SignedGenesis.byNobody(pruned));
+
+        assertThat(third.terms().pruning().prunes()).isFalse();
+        assertThat(pruned.network()).hasToString("580bf1298db0d4a0c64803944909544c4128641f089521614a92657678a5eb96");
+        assertThat(GenesisFile.parse(json.getBytes(StandardCharsets.UTF_8))
+                        .terms()
+                        .pruning())
+                .isEqualTo(new Pruning(List.of(0, 2), 60));
+        assertThatThrownBy(() -> third.with(Pruning.withFirst(1, 60))).hasMessageContaining("at least 2 archivers");
+        assertThatThrownBy(() -> third.with(Pruning.withFirst(5, 60))).hasMessageContaining("execution:4");
+        assertThatThrownBy(() -> pruned.atVersion(2)).isInstanceOf(MalformedException.class);
+    }
+
+    @Test
     void warnsOfAMemberThatCanBreakALayerAlone() {
         assertThat(Samples.GENESIS.ownershipWarnings())
                 .hasSize(3)

@@ -12,6 +12,7 @@ import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.Member;
 import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.Pruning;
 import granary.protocol.genesis.Seat;
 import granary.protocol.genesis.Signable;
 import granary.protocol.genesis.Timing;
@@ -117,6 +118,10 @@ public final class TestGenesis {
     }
 
     private TestGenesis(TestGenesis other, Capacity capacity, Volumes volumes, int version) {
+        this(other, capacity, volumes, version, other.genesis().terms().pruning());
+    }
+
+    private TestGenesis(TestGenesis other, Capacity capacity, Volumes volumes, int version, Pruning pruning) {
         scheme = other.scheme;
         memberCount = other.memberCount;
         accounts = other.accounts;
@@ -132,7 +137,8 @@ public final class TestGenesis {
                         committees,
                         accounts.pin())
                 .with(volumes)
-                .atVersion(version);
+                .atVersion(version)
+                .with(pruning);
         verifier = new Verifier(genesis, scheme, other.verifier.batches().code());
     }
 
@@ -145,6 +151,12 @@ public final class TestGenesis {
     public TestGenesis withVolumeBlocks(int blocks) {
         return new TestGenesis(
                 this, genesis().capacity(), new Volumes(blocks), genesis().version());
+    }
+
+    /** The same keys and accounts, in a network that prunes. */
+    public TestGenesis with(Pruning pruning) {
+        return new TestGenesis(
+                this, genesis().capacity(), genesis().volumes(), genesis().version(), pruning);
     }
 
     /** All members share storage node 0, so a member whose disperser fails has only its own lane. */

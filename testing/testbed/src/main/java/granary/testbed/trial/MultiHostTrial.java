@@ -160,6 +160,7 @@ public final class MultiHostTrial {
                         committees,
                         accounts)
                 .with(plan.terms().volumes())
+                .with(plan.terms().pruning())
                 .asTrial(true);
     }
 

@@ -96,7 +96,12 @@ public final class AgedLedger {
             Path folder, NetworkPlan.Size size, int volumes, int volumeBlocks, int transfers, long gapMillis) {
         NetworkTerms usual = NetworkTerms.STANDARD;
         var terms = new NetworkTerms(
-                usual.capacity(), usual.dispersers(), usual.tickMillis(), usual.delayMillis(), volumeBlocks);
+                usual.capacity(),
+                usual.dispersers(),
+                usual.tickMillis(),
+                usual.delayMillis(),
+                volumeBlocks,
+                usual.pruning());
         var plan = new NetworkPlan(size, ACCOUNTS, 1_000_000_000_000L, NetworkPlan.Signing.SHARED, true, terms);
         Instant founded =
                 Instant.now().minusMillis(gapMillis * volumes * volumeBlocks).minusSeconds(RECENT_BLOCKS);

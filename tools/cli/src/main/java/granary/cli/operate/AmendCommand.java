@@ -2,6 +2,7 @@ package granary.cli.operate;
 
 import granary.cli.terminal.BaseCommand;
 import granary.cli.terminal.ExitCode;
+import granary.cli.terminal.PruningOptions;
 import granary.cli.terminal.TimeoutOption;
 import granary.client.answer.Answer;
 import granary.localnet.LocalAmendment;
@@ -32,13 +33,14 @@ import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The {@code amend} command takes every member's steps of an amendment on a local network. */
 @Command(
         name = "amend",
         description =
-                "Change the running local network's nodes, members, capacity or protocol, by one charter. Members on separate machines use 'charter'.")
+                "Change the running local network's nodes, members, capacity, pruning or protocol, by one charter. Members on separate machines use 'charter'.")
 public final class AmendCommand extends BaseCommand implements Callable<Integer> {
     private static final Pattern RANGE = Pattern.compile("(.*)-(\\d{1,3})");
 
@@ -96,6 +98,9 @@ public final class AmendCommand extends BaseCommand implements Callable<Integer>
     @Nullable
     Integer protocolVersion;
 
+    @Mixin
+    PruningOptions pruning = new PruningOptions();
+
     @Option(
             names = "--recover",
             description =
@@ -126,10 +131,11 @@ public final class AmendCommand extends BaseCommand implements Callable<Integer>
                 && vacated.isEmpty()
                 && capacity == null
                 && protocolVersion == null
+                && !pruning.areGiven()
                 && members.equals(LocalMemberChange.NONE)
                 && !recover) {
             throw new SetupException(
-                    "say what to change, with --replace, --expel, --capacity, --admit, --rekey-member, --observer, --remove or --protocol-version, or give --recover");
+                    "say what to change, with --replace, --expel, --capacity, --admit, --rekey-member, --observer, --remove, --archivers, --keep or --protocol-version, or give --recover");
         }
         if (!Collections.disjoint(newSeats, vacated)) {
             throw new SetupException("a node cannot be both replaced and expelled");
@@ -139,6 +145,7 @@ public final class AmendCommand extends BaseCommand implements Callable<Integer>
             vacated.forEach(network::requireHosted);
             var amendment = new LocalAmendment(
                     network, homes -> network.startIn(homes, network.nodeProgram()), timeout, common::progress);
+            amendment.changePruning(pruning::givenOr);
             if (recover) {
                 amendment.recoverBy(new LocalRecovery(force));
             }

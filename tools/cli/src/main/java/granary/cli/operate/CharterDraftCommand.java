@@ -3,6 +3,7 @@ package granary.cli.operate;
 import granary.cli.folder.LedgerAccess;
 import granary.cli.terminal.BaseCommand;
 import granary.cli.terminal.ExitCode;
+import granary.cli.terminal.PruningOptions;
 import granary.member.ceremony.ApplicantKeys;
 import granary.member.ceremony.PublicFiles;
 import granary.member.charter.AmendmentDraft;
@@ -132,6 +133,9 @@ final class CharterDraftCommand extends BaseCommand implements Callable<Integer>
     @Nullable
     Integer protocolVersion;
 
+    @Mixin
+    PruningOptions pruning = new PruningOptions();
+
     @Option(
             names = "--days",
             paramLabel = "N",
@@ -192,7 +196,8 @@ final class CharterDraftCommand extends BaseCommand implements Callable<Integer>
                 maxHolds,
                 keysIn(governanceKeys),
                 participants(protocolVersion == null ? present.version() : protocolVersion),
-                protocolVersion == null ? OptionalInt.empty() : OptionalInt.of(protocolVersion));
+                protocolVersion == null ? OptionalInt.empty() : OptionalInt.of(protocolVersion),
+                pruning::givenOr);
     }
 
     /** Before version 3 no observer can have a member's name, so a new member's is left for a later charter. */

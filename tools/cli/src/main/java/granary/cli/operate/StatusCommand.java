@@ -157,6 +157,8 @@ public final class StatusCommand extends BaseCommand implements Callable<Integer
         node.put("height", report.height());
         node.put("verified", report.verified());
         node.put("intact_height", report.verified() ? report.height() : null);
+        node.put("oldest_height", report.hasAnswered() ? report.oldestHeight() : null);
+        node.put("archiver", terms.pruning().prunes() && terms.pruning().keepsAll(report.node()));
         node.put("detail", report.detail());
         if (withMetrics) {
             node.put("metrics", report.metrics());

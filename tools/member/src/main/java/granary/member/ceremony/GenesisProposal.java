@@ -90,6 +90,7 @@ public record GenesisProposal(SignedGenesis signed, OpeningAccounts accounts) {
                                 .toList(),
                         accounts.pin())
                 .with(terms.volumes())
+                .with(terms.pruning())
                 .withObserverKeys(observerKeys);
         MemberDescription.requireUnambiguous(members.stream().map(Member::name).toList());
         return new GenesisProposal(SignedGenesis.byNobody(genesis), accounts);

@@ -61,6 +61,7 @@ public record GenesisSummary(GenesisProposal proposal, long nowMillis) {
                         genesis.timing().idSkewMillis(),
                         genesis.timing().idWindowMillis(),
                         genesis.timing().batchLifetimeMillis()));
+        lines.add(genesis.terms().pruning().inWords());
         lines.addAll(aboutTerms(genesis, HeapRequirement.of(genesis, proposal.accounts())));
         return String.join("\n", lines);
     }

@@ -2,16 +2,18 @@ package granary.member.ceremony;
 
 import granary.protocol.codec.MalformedException;
 import granary.protocol.genesis.Capacity;
+import granary.protocol.genesis.Pruning;
 import granary.protocol.genesis.Timing;
 import granary.protocol.genesis.Volumes;
 
 /**
- * The network-wide parameters that the founders choose: capacity, dispersers, timing and the length of a volume.
+ * The network-wide parameters that the founders choose: capacity, dispersers, timing, the length of a volume, and pruning.
  *
  * @param capacity in units of weight a second, of which a plain transfer takes one
  * @param dispersers how many storage nodes disperse for the members. With none, each member uses its own lane
  */
-public record NetworkTerms(int capacity, int dispersers, long tickMillis, long delayMillis, int volumeBlocks) {
+public record NetworkTerms(
+        int capacity, int dispersers, long tickMillis, long delayMillis, int volumeBlocks, Pruning pruning) {
     public static final NetworkTerms STANDARD = new NetworkTerms(
             Capacity.STANDARD_PER_SECOND,
             Capacity.STANDARD_DISPERSERS,
@@ -24,14 +26,17 @@ public record NetworkTerms(int capacity, int dispersers, long tickMillis, long d
     }
 
     public NetworkTerms(int capacity, int dispersers, long tickMillis, long delayMillis) {
-        this(capacity, dispersers, tickMillis, delayMillis, Volumes.STANDARD.blocks());
+        this(capacity, dispersers, tickMillis, delayMillis, Volumes.STANDARD.blocks(), Pruning.NONE);
     }
 
     /** Returns the terms as command-line options. */
     public String asOptions() {
         return "--capacity %d --dispersers %d --tick %d --delay-bound %d"
                         .formatted(capacity, dispersers, tickMillis, delayMillis)
-                + (volumes().equals(Volumes.STANDARD) ? "" : " --volume-blocks " + volumeBlocks);
+                + (volumes().equals(Volumes.STANDARD) ? "" : " --volume-blocks " + volumeBlocks)
+                + (pruning.prunes()
+                        ? " --archivers %s --keep %d".formatted(pruning.archiversInWords(), pruning.keepSeconds())
+                        : "");
     }
 
     public Volumes volumes() {

@@ -79,7 +79,11 @@ public record CharterSummary(Epoch present, Amendment amendment) {
                 .filter(observer -> !after.observers().contains(observer))
                 .forEach(observer ->
                         changes.add("The key %s of %s may no longer read.".formatted(observer.key(), observer.name())));
-        if (!after.extension().equals(before.extension())) {
+        if (!after.pruning().equals(before.pruning())) {
+            changes.add("Pruning changes. " + after.pruning().inWords());
+        }
+        if (!after.extension().equals(before.extension())
+                && !after.extension().equals(after.pruning().asExtension())) {
             changes.add("Parameters change that this release cannot read.");
         }
         // The drafter chooses the names in a charter.

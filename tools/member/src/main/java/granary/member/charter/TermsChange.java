@@ -7,6 +7,7 @@ import granary.protocol.genesis.Committee;
 import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.Member;
 import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.Pruning;
 import granary.protocol.genesis.RecordLimits;
 import granary.protocol.genesis.Seat;
 import granary.protocol.genesis.Terms;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.SortedMap;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -27,6 +29,7 @@ import java.util.stream.Stream;
  * @param capacity in transfers a second. The reservations that are not named keep their share of it
  * @param dispersers the index of a storage node, or {@link Capacity#OWN_LANE}
  * @param version that of the protocol
+ * @param pruning gives the next setting from the present one
  */
 public record TermsChange(
         SortedMap<NodeId, Seat> seats,
@@ -38,7 +41,8 @@ public record TermsChange(
         Map<String, Integer> maxHolds,
         Map<String, PublicKey> governanceKeys,
         MemberChange participants,
-        OptionalInt version) {
+        OptionalInt version,
+        UnaryOperator<Pruning> pruning) {
 
     public static TermsChange of(SortedMap<NodeId, Seat> seats, OptionalInt capacity) {
         return of(seats, capacity, MemberChange.NONE);
@@ -51,7 +55,32 @@ public record TermsChange(
     public static TermsChange of(
             SortedMap<NodeId, Seat> seats, OptionalInt capacity, MemberChange participants, OptionalInt version) {
         return new TermsChange(
-                seats, Map.of(), capacity, Map.of(), Map.of(), Map.of(), Map.of(), Map.of(), participants, version);
+                seats,
+                Map.of(),
+                capacity,
+                Map.of(),
+                Map.of(),
+                Map.of(),
+                Map.of(),
+                Map.of(),
+                participants,
+                version,
+                UnaryOperator.identity());
+    }
+
+    public TermsChange withPruning(UnaryOperator<Pruning> other) {
+        return new TermsChange(
+                seats,
+                sizes,
+                capacity,
+                reservations,
+                dispersers,
+                maxAccounts,
+                maxHolds,
+                governanceKeys,
+                participants,
+                version,
+                other);
     }
 
     /** Throws a {@link MalformedException} if there can be no such terms. Whether they may follow the present ones is checked with the amendment. */
@@ -61,7 +90,8 @@ public record TermsChange(
         Stream.of(reservations, dispersers, maxAccounts, maxHolds, governanceKeys)
                 .flatMap(byName -> byName.keySet().stream())
                 .forEach(name -> MalformedException.require(names.contains(name), "no member is called " + name));
-        Terms next = present.withVersion(version.orElse(present.version()));
+        Terms next =
+                present.withVersion(version.orElse(present.version())).withPruning(pruning.apply(present.pruning()));
         for (Committee committee : present.committees()) {
             next = next.withCommittee(changed(committee));
         }

@@ -16,6 +16,7 @@ import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.Member;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.OpeningAccountsDigest;
+import granary.protocol.genesis.Pruning;
 import granary.protocol.genesis.Seat;
 import granary.protocol.genesis.Timing;
 import granary.protocol.membership.Directory;
@@ -32,6 +33,7 @@ import java.util.Map;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -91,6 +93,20 @@ class AmendmentDraftTest {
     }
 
     @Test
+    void pruningIsToldAndNeedsMoreArchiversThanMayLie() {
+        TermsChange nothing = TermsChange.of(new TreeMap<>(), OptionalInt.empty());
+        AmendmentDraft sound = draft(nothing.withPruning(_ -> Pruning.withFirst(2, 60)));
+
+        assertThat(sound.refusal(DEADLINE_MILLIS)).isEmpty();
+        assertThat(sound.summary().changes())
+                .containsExactly(
+                        "Pruning changes. The archivers execution:0,execution:1 keep all history. Other nodes may prune what is 60 s old.");
+        assertThat(draft(nothing.withPruning(_ -> Pruning.withFirst(1, 60))).refusal(DEADLINE_MILLIS))
+                .map(AmendmentRefusal::reason)
+                .contains(AmendmentRefusal.Reason.BAD_PARAMETERS);
+    }
+
+    @Test
     void nobodySignsForAVersionThatItsReleaseLacks() {
         AmendmentDraft draft =
                 draft(TermsChange.of(new TreeMap<>(), OptionalInt.empty(), MemberChange.NONE, OptionalInt.of(4)));
@@ -128,7 +144,8 @@ class AmendmentDraftTest {
                 Map.of("Bank", 6),
                 Map.of("Exchange", offline),
                 MemberChange.NONE,
-                OptionalInt.empty());
+                OptionalInt.empty(),
+                UnaryOperator.identity());
 
         assertThat(draft(change).summary().changes())
                 .containsExactlyInAnyOrder(

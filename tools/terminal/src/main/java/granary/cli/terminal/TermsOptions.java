@@ -4,9 +4,10 @@ import static java.util.Objects.requireNonNullElse;
 
 import granary.member.ceremony.NetworkTerms;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/** The command-line options for a new network's capacity, dispersers, timing and volumes. */
+/** The command-line options for a new network's capacity, dispersers, timing, volumes and pruning. */
 public final class TermsOptions {
     @Option(
             names = "--capacity",
@@ -35,12 +36,16 @@ public final class TermsOptions {
             description = "Blocks in each file of closed history; fewer are for tests (default: 8192).")
     private @Nullable Integer volumeBlocks;
 
+    @Mixin
+    private PruningOptions pruning = new PruningOptions();
+
     public NetworkTerms givenOr(NetworkTerms otherwise) {
         return new NetworkTerms(
                 requireNonNullElse(capacity, otherwise.capacity()),
                 requireNonNullElse(dispersers, otherwise.dispersers()),
                 requireNonNullElse(tickMillis, otherwise.tickMillis()),
                 requireNonNullElse(delayMillis, otherwise.delayMillis()),
-                requireNonNullElse(volumeBlocks, otherwise.volumeBlocks()));
+                requireNonNullElse(volumeBlocks, otherwise.volumeBlocks()),
+                pruning.givenOr(otherwise.pruning()));
     }
 }
