@@ -1,6 +1,7 @@
 package granary.protocol.rows;
 
 import granary.protocol.crypto.Hash;
+import granary.protocol.port.DiskDamagedException;
 import granary.protocol.port.Host;
 import granary.protocol.port.ImmutableFiles.Name;
 import granary.protocol.port.Writes;
@@ -9,6 +10,7 @@ import granary.protocol.volume.DatabaseScrubber;
 import granary.protocol.volume.FileScrubber;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -61,6 +63,7 @@ public final class ClosedHistory {
                 host,
                 pace,
                 disk.database(),
+                disk.floors(),
                 new FileInventory(disk.database(), labels),
                 (name, _) -> damaged().add(List.of(name)));
         damaged = new DamagedFiles(disk, host.monitor(), fileScrubber.floors());
@@ -95,9 +98,65 @@ public final class ClosedHistory {
         return damaged;
     }
 
-    /** Deletes the files of this name's kind that have lower numbers, in one step. Their rows then read as lost, and are not repaired. */
+    /**
+     * Deletes the files of this name's kind that have lower numbers, and the database's rows that belong in them, in one step. Those rows
+     * then read as lost, and are neither filed nor repaired.
+     */
     public void deleteBelow(Name lowestKept) {
-        fileScrubber.floors().raiseTo(host, lowestKept, damaged.forgetBelow(lowestKept));
+        deleteBetween(new Name(lowestKept.kind(), 0), lowestKept.number(), new Writes());
+    }
+
+    /** Does the same within the series that begins with that file. The given writes take effect with it, and follow its own. */
+    public void deleteBetween(Name series, long lowestKept, Writes then) {
+        if (lowestKept <= Math.max(series.number(), floorOver(series))) {
+            return;
+        }
+        Writes writes = damaged.forget(series, lowestKept, new Writes());
+        FileCatalogue.FILED.removeBetween(writes, series, lowestKept);
+        layoutOf(series.kind())
+                .ifPresent(layout -> layout.tables()
+                        .forEach(table -> writes.deleteRange(
+                                layout.firstKey(table, series.number()), layout.firstKey(table, lowestKept))));
+        disk.floors().raise(host, series, lowestKept, writes.append(then));
+    }
+
+    /** Returns the lowest file of this kind that has not been deleted. */
+    public long floorOf(String kind) {
+        return floorOver(new Name(kind, 0));
+    }
+
+    public boolean hasFloors() {
+        return !disk.floors().isEmpty();
+    }
+
+    /** Lets the deleted rows be fetched again. They then read as absent, so the layer must count them among its gaps. */
+    public void clearFloors() {
+        disk.floors().clear();
+    }
+
+    /** Runs as a task. Returns the lowest file of this kind that has rows in the database. All lower ones were read back when they were filed. */
+    public long firstUnfiled(String kind) {
+        RowLayout layout = layoutOf(kind).orElseThrow();
+        int table = layout.tables().getFirst();
+        try {
+            return disk.database().scan(layout.firstKey(table, 0), new byte[] {(byte) (table + 1)}, 1).stream()
+                    .mapToLong(row -> layout.numberOf(row.key().array()))
+                    .findFirst()
+                    .orElse(Long.MAX_VALUE);
+        } catch (DiskDamagedException _) {
+            return 0;
+        }
+    }
+
+    private long floorOver(Name name) {
+        return disk.floors().floorOver(name);
+    }
+
+    private Optional<RowLayout> layoutOf(String kind) {
+        return kinds.stream()
+                .map(ClosedRows::layout)
+                .filter(layout -> layout.kind().equals(kind))
+                .findFirst();
     }
 
     public DatabaseScrubber databaseScrubber() {
@@ -181,6 +240,12 @@ public final class ClosedHistory {
     private void conclude(FilingQueue queue, FilingJob job, long tookMillis, Runnable next) {
         long number = job.name().number();
         FilingJob.Ending ending = job.ending().orElseThrow();
+        if (disk.floors().isDeleted(job.name())) {
+            // Its rows went while the job ran, so whatever it found means nothing.
+            queue.onFiled(number);
+            next.run();
+            return;
+        }
         if (ending == FilingJob.Ending.FILED && stands(job)) {
             queue.onFiled(number);
             commit(job, next);

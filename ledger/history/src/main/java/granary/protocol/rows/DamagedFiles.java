@@ -92,14 +92,11 @@ public final class DamagedFiles {
         }
     }
 
-    /** Returns the writes by which the lower files of this kind need no repair. */
-    Writes forgetBelow(Name lowestKept) {
-        var writes = new Writes();
-        Set<Long> lower = requireNonNull(byKind.get(lowestKept.kind())).headSet(lowestKept.number());
-        lower.forEach(number -> FileCatalogue.DAMAGED.remove(writes, new Name(lowestKept.kind(), number)));
-        lower.clear();
-        beyondRepair.subSet(new Name(lowestKept.kind(), 0), lowestKept).clear();
-        return writes;
+    /** Adds to the writes that the files from this one up to that number need no repair. */
+    Writes forget(Name first, long until, Writes writes) {
+        requireNonNull(byKind.get(first.kind())).subSet(first.number(), until).clear();
+        beyondRepair.subSet(first, new Name(first.kind(), until)).clear();
+        return FileCatalogue.DAMAGED.removeBetween(writes, first, until);
     }
 
     /** Adds to the writes that the file is there, and sound. */

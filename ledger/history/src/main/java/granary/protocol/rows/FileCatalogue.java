@@ -40,6 +40,11 @@ public enum FileCatalogue {
         return writes.deleteRange(key(name), key(new Name(name.kind(), Long.MAX_VALUE)));
     }
 
+    /** Removes this name, and the higher ones of its kind that are below that number. */
+    Writes removeBetween(Writes writes, Name name, long until) {
+        return writes.deleteRange(key(name), key(new Name(name.kind(), until)));
+    }
+
     /** Returns the first names after that one, of all kinds, or the very first. */
     public List<Name> after(Disk disk, @Nullable Name last, int limit) {
         byte[] from = last == null ? new byte[] {0, tag} : key(new Name(last.kind(), last.number() + 1));

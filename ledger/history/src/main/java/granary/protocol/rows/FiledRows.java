@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import granary.protocol.port.Disk;
 import granary.protocol.port.DiskDamagedException;
 import granary.protocol.port.ImmutableFiles.Name;
+import granary.protocol.volume.FileFloors;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -28,11 +29,13 @@ final class FiledRows {
 
     private final Disk database;
     private final RowLayout layout;
+    private final FileFloors floors;
     private final NavigableSet<Long> suspects = new ConcurrentSkipListSet<>();
     private volatile AtomicReference<List<Cached>> cache = new AtomicReference<>(List.of());
     private volatile long closedBelow;
 
-    FiledRows(Disk database, RowLayout layout) {
+    FiledRows(Disk database, RowLayout layout, FileFloors floors) {
+        this.floors = floors;
         this.database = database;
         this.layout = layout;
     }
@@ -103,9 +106,11 @@ final class FiledRows {
             onDatabaseDamage(e, key, lossIsAbsence);
         }
         long number = layout.numberOf(key);
-        return FileCatalogue.FILED.has(database, layout.nameOf(number))
+        byte[] filed = FileCatalogue.FILED.has(database, layout.nameOf(number))
                 ? frameAt(number, key, lossIsAbsence).get(key)
                 : null;
+        requireUnpruned(number, lossIsAbsence);
+        return filed;
     }
 
     List<Disk.Entry> scan(byte[] from, byte[] until, int limit, boolean lossIsAbsence) {
@@ -119,7 +124,15 @@ final class FiledRows {
                 limit > 0 && unfiled.size() == limit ? unfiled.getLast().key().array() : until;
         List<Disk.Entry> filed =
                 Arrays.compareUnsigned(from, end) < 0 ? scanFiles(from, end, limit, lossIsAbsence) : List.of();
+        requireUnpruned(layout.numberOf(from), lossIsAbsence);
         return merge(filed, unfiled, limit);
+    }
+
+    /** This follows the read, since a floor rises before the rows below it go. */
+    private void requireUnpruned(long number, boolean lossIsAbsence) {
+        if (!lossIsAbsence && !layout.readsLossAsAbsence() && floors.isDeleted(layout.nameOf(number))) {
+            throw new PrunedRowsException(layout.nameOf(number));
+        }
     }
 
     /** Where both have a key, the database's row counts. */
@@ -177,6 +190,7 @@ final class FiledRows {
     }
 
     private void onLoss(long number, boolean lossIsAbsence, @Nullable DiskDamagedException inDatabase) {
+        requireUnpruned(number, lossIsAbsence);
         suspects.add(number);
         if (!lossIsAbsence && !layout.readsLossAsAbsence()) {
             throw new LostRowsException(layout.nameOf(number), inDatabase);

@@ -96,7 +96,10 @@ final class FilingQueue {
     private Optional<FilingJob> adoption() {
         long before = lastWanted;
         lastWanted = kind.wantedFile().orElse(-1);
-        return lastWanted < 0 || lastWanted == before || damaged.contains(lastWanted)
+        return lastWanted < 0
+                        || lastWanted == before
+                        || disk.floors().isDeleted(layout.nameOf(lastWanted))
+                        || damaged.contains(lastWanted)
                 ? Optional.empty()
                 : Optional.of(new FilingJob(disk, kind, lastWanted, Purpose.ADOPT));
     }
@@ -120,7 +123,7 @@ final class FilingQueue {
     }
 
     private boolean isWorkable(long number) {
-        return !resting.containsKey(number) && kind.holds(number);
+        return !resting.containsKey(number) && !disk.floors().isDeleted(layout.nameOf(number)) && kind.holds(number);
     }
 
     /** Runs as a task. Damage hides its key, so it is then looked for in one closed file after another. */

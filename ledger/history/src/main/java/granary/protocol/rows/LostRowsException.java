@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * Thrown by a read of closed history that meets damage. The repair has been asked for, so the reader catches this, and
  * refuses or tries again later.
  */
-public final class LostRowsException extends RuntimeException {
+public sealed class LostRowsException extends RuntimeException permits PrunedRowsException {
     private static final long serialVersionUID = 1L;
 
     public LostRowsException(ImmutableFiles.Name file) {

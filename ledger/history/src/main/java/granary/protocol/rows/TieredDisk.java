@@ -7,6 +7,7 @@ import granary.protocol.port.ImmutableFiles;
 import granary.protocol.port.VoteMark;
 import granary.protocol.port.Writes;
 import granary.protocol.volume.DatabaseScrubber;
+import granary.protocol.volume.FileFloors;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -16,15 +17,17 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TieredDisk implements Disk, DatabaseScrubber.Repairs {
     private final Disk database;
+    private final FileFloors floors;
     private final @Nullable FiledRows[] byTable = new FiledRows[1 << Byte.SIZE];
 
     public TieredDisk(Disk database) {
         this.database = database;
+        floors = new FileFloors(database);
     }
 
     /** This must come before the first read of the layout's tables. */
     public TieredDisk with(RowLayout layout) {
-        var rows = new FiledRows(database, layout);
+        var rows = new FiledRows(database, layout, floors);
         layout.tables().forEach(table -> byTable[table] = rows);
         return this;
     }
@@ -69,6 +72,10 @@ public final class TieredDisk implements Disk, DatabaseScrubber.Repairs {
     @Override
     public void reclaim(byte[] from, byte[] until) {
         database.reclaim(from, until);
+    }
+
+    FileFloors floors() {
+        return floors;
     }
 
     Disk database() {

@@ -11,6 +11,7 @@
  *   <li>A file counts only once the database's {@code FileCatalogue} lists it. So a lost or restored database describes itself
  *       truly, and a listed file that is missing is a loss, never an absence of rows.
  *   <li>One write lists a file and deletes its rows. It follows the file's sync, and a check of what was read back.
+ *   <li>A row below a floor is never read as absent, unless its readers draw no conclusion from that.
  *   <li>A damaged file stays, and its sound rows are read, until its replacement is durable.
  * </ul>
  */

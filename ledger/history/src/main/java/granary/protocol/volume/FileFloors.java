@@ -9,6 +9,7 @@ import granary.protocol.port.Writes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import org.jspecify.annotations.Nullable;
@@ -17,8 +18,8 @@ import org.jspecify.annotations.Nullable;
  * For each kind of file, the number below which the node has deleted them. Raising a floor is the one way to delete a listed file, and
  * takes effect with one synced row. Whatever a crash leaves below a floor, or brings back, is deleted at the next start.
  *
- * <p>The files stay in their catalogue, so a reader that knows nothing of floors finds rows lost, and never absent. A database that is
- * lost or restored has lower floors, and its node fetches the files again.
+ * <p>A kind's numbers may form several <b>series</b>, as those of the key logs do. Each is named by its first file, and has its own floor.
+ * A database that is lost or restored has lower floors, and its node fetches the files again.
  */
 public final class FileFloors {
     /** The files that one task deletes. */
@@ -28,14 +29,14 @@ public final class FileFloors {
 
     private final Disk disk;
 
-    /** Tasks read these. */
-    private final Map<String, Long> floors = new ConcurrentSkipListMap<>();
+    /** The floor of each series. Tasks read these. */
+    private final NavigableMap<Name, Long> floors = new ConcurrentSkipListMap<>();
 
     public FileFloors(Disk disk) {
         this.disk = disk;
         for (Disk.Entry row : disk.scan(new byte[] {0, TAG}, new byte[] {0, TAG + 1}, Integer.MAX_VALUE)) {
-            Name floor = row.decode(in -> new Name(in.text(), in.i64()));
-            floors.put(floor.kind(), floor.number());
+            Map.Entry<Name, Long> floor = row.decode(in -> Map.entry(new Name(in.text(), in.i64()), in.i64()));
+            floors.put(floor.getKey(), floor.getValue());
         }
     }
 
@@ -43,22 +44,48 @@ public final class FileFloors {
     public void start(Host host) {
         if (!floors.isEmpty()) {
             var found = new TreeMap<>(floors);
-            disk.sync(new Writes(), () -> found.forEach((kind, floor) -> deleteBelow(host, kind, floor)));
+            disk.sync(new Writes(), () -> found.forEach((series, floor) -> deleteBelow(host, series, floor)));
         }
     }
 
-    /** Deletes every file of this name's kind that has a lower number. The writes take effect with that. A floor never falls. */
+    /** Deletes every file of this name's kind that has a lower number. The writes take effect with that. No floor falls by this. */
     public void raiseTo(Host host, Name lowestKept, Writes writes) {
-        String kind = lowestKept.kind();
-        long floor = floors.merge(kind, lowestKept.number(), Math::max);
+        raise(host, new Name(lowestKept.kind(), 0), lowestKept.number(), writes);
+    }
+
+    /** Does the same within one series. */
+    public void raise(Host host, Name series, long lowestKept, Writes writes) {
+        long floor = floors.merge(series, lowestKept, Math::max);
         writes.put(
-                new LayoutWriter().u8(0).u8(TAG).text(kind).toArray(),
-                new LayoutWriter().text(kind).i64(floor).toArray());
-        disk.sync(writes, () -> deleteBelow(host, kind, floor));
+                keyOf(series),
+                new LayoutWriter()
+                        .text(series.kind())
+                        .i64(series.number())
+                        .i64(floor)
+                        .toArray());
+        disk.sync(writes, () -> deleteBelow(host, series, floor));
+    }
+
+    /** Forgets every floor, so that the deleted files can be made again. They must be on no list. */
+    public void clear() {
+        var writes = new Writes();
+        floors.keySet().forEach(series -> writes.delete(keyOf(series)));
+        floors.clear();
+        disk.write(writes, () -> {});
+    }
+
+    public boolean isEmpty() {
+        return floors.isEmpty();
     }
 
     public boolean isDeleted(Name name) {
-        return name.number() < floorOf(name.kind());
+        return name.number() < floorOver(name);
+    }
+
+    /** Returns the number below which this name's series has been deleted, or any lower one if nothing of it has. */
+    public long floorOver(Name name) {
+        Map.Entry<Name, Long> floor = floors.floorEntry(name);
+        return floor != null && floor.getKey().kind().equals(name.kind()) ? floor.getValue() : 0;
     }
 
     /** Returns the list without the files that have been deleted. */
@@ -74,7 +101,7 @@ public final class FileFloors {
                     }
                     names.stream().filter(name -> !isDeleted(name)).forEach(kept::add);
                     Name reached = names.getLast();
-                    after = new Name(reached.kind(), Math.max(reached.number(), floorOf(reached.kind()) - 1));
+                    after = new Name(reached.kind(), Math.max(reached.number(), floorOver(reached) - 1));
                 }
                 return kept;
             }
@@ -86,12 +113,20 @@ public final class FileFloors {
         };
     }
 
-    private long floorOf(String kind) {
-        return floors.getOrDefault(kind, 0L);
+    private static byte[] keyOf(Name series) {
+        return new LayoutWriter()
+                .u8(0)
+                .u8(TAG)
+                .text(series.kind())
+                .i64(series.number())
+                .toArray();
     }
 
-    private void deleteBelow(Host host, String kind, long floor) {
-        host.workers().runInBackground(() -> disk.files().numbers(kind, 0, floor), left -> delete(host, kind, left));
+    private void deleteBelow(Host host, Name series, long floor) {
+        host.workers()
+                .runInBackground(
+                        () -> disk.files().numbers(series.kind(), series.number(), floor),
+                        left -> delete(host, series.kind(), left));
     }
 
     private void delete(Host host, String kind, List<Long> numbers) {
@@ -100,8 +135,10 @@ public final class FileFloors {
             host.workers()
                     .runInBackground(
                             () -> {
-                                numbers.subList(0, count)
-                                        .forEach(number -> disk.files().delete(new Name(kind, number)));
+                                numbers.subList(0, count).stream()
+                                        .map(number -> new Name(kind, number))
+                                        .filter(this::isDeleted)
+                                        .forEach(disk.files()::delete);
                                 return numbers.subList(count, numbers.size());
                             },
                             left -> delete(host, kind, left));

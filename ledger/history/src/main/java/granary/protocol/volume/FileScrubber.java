@@ -110,10 +110,21 @@ public final class FileScrubber {
     /** @param flawed is told of a flaw again and again, until the file has been replaced */
     public FileScrubber(
             Host host, BackgroundPace pace, Disk disk, ClosedFiles listed, BiConsumer<Name, FileFlaw> flawed) {
+        this(host, pace, disk, new FileFloors(disk), listed, flawed);
+    }
+
+    /** Shares the floors with the disk's readers. */
+    public FileScrubber(
+            Host host,
+            BackgroundPace pace,
+            Disk disk,
+            FileFloors floors,
+            ClosedFiles listed,
+            BiConsumer<Name, FileFlaw> flawed) {
         this.host = host;
         this.pace = pace;
         this.disk = disk;
-        floors = new FileFloors(disk);
+        this.floors = floors;
         this.listed = floors.keptOf(listed);
         this.flawed = flawed;
         // Files that are listed later have just been read back.
