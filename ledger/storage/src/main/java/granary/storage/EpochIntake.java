@@ -1,5 +1,7 @@
 package granary.storage;
 
+import granary.protocol.message.StorageMessage.Forwarded;
+import granary.protocol.dispersal.PieceBacklog;
 import granary.protocol.certificate.SignedHeader;
 import granary.protocol.chain.ChainSegment;
 import granary.protocol.genesis.ClientId;
@@ -49,7 +51,7 @@ final class EpochIntake {
     private final List<SignedHeader> fromLastIncarnation;
 
     EpochIntake(
-            NodeIdentity identity, Host lasting, PieceStore pieceStore, PieceCache cache, StorageReadiness readiness) {
+            NodeIdentity identity, Host lasting, PieceStore pieceStore, PieceCache cache, PieceBacklog missed, StorageReadiness readiness) {
         scope = new HostScope(lasting);
         Host host = scope.host();
         quotas = new LaneQuotas(identity.epoch(), host.clock(), pieceStore);
@@ -58,7 +60,7 @@ final class EpochIntake {
         acknowledger = new Acknowledger(identity, host, pieceStore, readiness, quotas, loneAcknowledgements);
         sharers = new LaneSharers(host, identity.epoch().timing());
         forwarder = new PieceForwarder(identity, host, quotas, pieceStore);
-        receiver = new PieceReceiver(identity, host, quotas, pieceStore, cache, acknowledger, forwarder);
+        receiver = new PieceReceiver(identity, host, quotas, pieceStore, cache, missed, acknowledger, forwarder);
         disperser = new SharedDisperser(identity, host, pieceStore, quotas, readiness);
         fromLastIncarnation = pieceStore.unorderedIn(identity.epoch());
     }
@@ -85,6 +87,7 @@ final class EpochIntake {
                     sharers.onPiece(client);
                 }
             }
+            case Forwarded(List<Store> missed) -> receiver.onMissed(sender, missed);
             case PiecesOffered offer -> receiver.onOffer(sender, offer);
             case Submit submit when sender instanceof ClientId client -> disperser.onSubmit(client, submit);
             default -> {

@@ -1,5 +1,6 @@
 package granary.storage;
 
+import granary.protocol.dispersal.PieceBacklog;
 import granary.protocol.certificate.CertifiedBatch;
 import granary.protocol.chain.ChainSegment;
 import granary.protocol.charter.Charter;
@@ -62,6 +63,7 @@ public final class StorageNode implements NodeMachine {
     private final AbsenceDetector absence;
     private final PieceStore pieceStore;
     private final PieceCache cache = new PieceCache();
+    private final PieceBacklog missed;
     private final PieceServer server;
     private final PieceRepairer repairer;
     private final PieceCheck pieceCheck;
@@ -85,6 +87,7 @@ public final class StorageNode implements NodeMachine {
         openingHeight = identity.epoch().start().height();
         pieceStore = new PieceStore(identity.epoch(), disk);
         var missing = new MissingPieces(disk);
+        missed = new PieceBacklog(host.clock());
         evidenceStore = new EvidenceStore(disk);
         evidenceStore.enter(identity.verifier());
         evidence = new EvidenceServer(host, evidenceStore);
@@ -111,6 +114,7 @@ public final class StorageNode implements NodeMachine {
                 upkeep.host(),
                 disk,
                 missing,
+                missed,
                 pieceStore.index(),
                 readiness,
                 evidenceStore,
@@ -130,7 +134,7 @@ public final class StorageNode implements NodeMachine {
                 retention::sealedBlock);
         pieceCheck = new PieceCheck(identity, disk, pieceStore, retention::findAbsentPieces);
         scrubber = new DatabaseScrubber(upkeep.host(), pace, disk, DatabaseScrubber.Repairs.NONE);
-        intake = identity.isSeated() ? new EpochIntake(identity, host, pieceStore, cache, readiness) : null;
+        intake = identity.isSeated() ? new EpochIntake(identity, host, pieceStore, cache, missed, readiness) : null;
         hasLeft = identity.role() == Role.LEAVER;
     }
 
@@ -168,7 +172,7 @@ public final class StorageNode implements NodeMachine {
         volumeRepairer.enter(identity);
         packer.enter(identity.epoch());
         if (identity.isSeated()) {
-            var next = new EpochIntake(identity, host, pieceStore, cache, readiness);
+            var next = new EpochIntake(identity, host, pieceStore, cache, missed, readiness);
             withIntake(next::keepSuspensionsOf);
             intake = next;
         }
@@ -289,6 +293,7 @@ public final class StorageNode implements NodeMachine {
     private void onFollowed(ChainSegment segment) {
         withIntake(current -> current.onFollowed(segment));
         packer.wake();
+        missed.forgetOld();
         repairer.repairMore();
     }
 

@@ -47,7 +47,7 @@ public final class Disperser {
     /** How soon the disperser looks again at links that had no room. A few pieces of a small committee fill one. */
     private static final long ROOM_POLL_MILLIS = 4;
 
-    /** A holder whose link has no room for a new piece after so many looks, at doubling intervals, gets it only by an offer or a repair. */
+    /** A holder whose link has no room for a new piece after so many looks, at doubling intervals, gets it only by an offer, or as one of the {@link UnsentPieces}. */
     private static final int ROOM_POLLS = 4;
 
     /** What the disperser needs to know from the storage node or client that hosts it. */
@@ -126,6 +126,7 @@ public final class Disperser {
     private final TransactionIntake intake;
     private final ThinBatchPace thinPace;
     private final List<NodeId> holders;
+    private final UnsentPieces unsent;
     private final SequencedMap<Hash, Dispersal> dispersals = new LinkedHashMap<>();
     private boolean coding;
     private boolean awaitingRoom;
@@ -145,6 +146,7 @@ public final class Disperser {
         code = verifier.batches().code();
         clock = host.clock();
         holders = epoch.storage().nodes();
+        unsent = new UnsentPieces(epoch, host);
         periodMillis = ticksPerBatch * epoch.timing().tickMillis();
         maxUnderWay = StorageMessage.maxUnderWay(epoch.capacity());
         nextCutMillis = clock.steadyMillis();
@@ -357,14 +359,19 @@ public final class Disperser {
         if (!left.isEmpty() && polls > 0) {
             clock.after(
                     ROOM_POLL_MILLIS << (ROOM_POLLS - polls), () -> sendWhenRoomy(left, batch, dispersal, polls - 1));
+        } else {
+            left.forEach(holder -> unsent.add(holder, storeFor(holder, batch, dispersal)));
         }
     }
 
     private void send(NodeId holder, Hash batch, Dispersal dispersal) {
         if (host.network().hasRoom(holder)) {
-            Piece piece = dispersal.pieces.get(code.pieceOf(holder.index(), batch));
-            host.network().send(holder, new Store(dispersal.signed, piece));
+            host.network().send(holder, storeFor(holder, batch, dispersal));
         }
+    }
+
+    private Store storeFor(NodeId holder, Hash batch, Dispersal dispersal) {
+        return new Store(dispersal.signed, dispersal.pieces.get(code.pieceOf(holder.index(), batch)));
     }
 
     private void offerOverdue() {

@@ -96,8 +96,8 @@ public sealed interface StorageMessage extends Message {
     }
 
     /**
-     * A storage node sends an executor, once a tick, the pieces that it has just accepted. They
-     * promise nothing.
+     * A storage node sends an executor, once a tick, the pieces that it has just accepted. From version 3 a disperser also
+     * sends a storage node the pieces that it has missed, which are kept only if their batches are ordered. They promise nothing.
      */
     record Forwarded(List<Store> pieces) implements StorageMessage {
         public static final int MAX_PIECES = 256;

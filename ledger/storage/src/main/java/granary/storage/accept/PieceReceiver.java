@@ -1,5 +1,6 @@
 package granary.storage.accept;
 
+import granary.protocol.dispersal.PieceBacklog;
 import granary.protocol.certificate.BatchHeader;
 import granary.protocol.certificate.SignedHeader;
 import granary.protocol.chain.ChainSegment;
@@ -46,6 +47,7 @@ public final class PieceReceiver {
     private final LaneQuotas quotas;
     private final PieceStore pieceStore;
     private final PieceCache cache;
+    private final PieceBacklog missed;
     private final Acknowledger acknowledger;
     private final PieceForwarder forwarder;
     private final List<Arrival> arrivals = new ArrayList<>();
@@ -60,6 +62,7 @@ public final class PieceReceiver {
             LaneQuotas quotas,
             PieceStore pieceStore,
             PieceCache cache,
+            PieceBacklog missed,
             Acknowledger acknowledger,
             PieceForwarder forwarder) {
         this.forwarder = forwarder;
@@ -68,6 +71,7 @@ public final class PieceReceiver {
         this.quotas = quotas;
         this.pieceStore = pieceStore;
         this.cache = cache;
+        this.missed = missed;
         this.acknowledger = acknowledger;
         admission = new PieceAdmission(identity, pieceStore, quotas);
         pieceStore.beforeFollowing(this::keepIfOrdered);
@@ -77,10 +81,18 @@ public final class PieceReceiver {
         BatchKey key = BatchKey.of(store.signedHeader().header());
         switch (admission.decide(sender, key, store)) {
             case PieceAdmission.Accept _ -> take(sender, key, store);
-            case PieceAdmission.Needless _ -> host.monitor().count("pieces_late", 1);
+            case PieceAdmission.Needless _ -> {
+                host.monitor().count("pieces_late", 1);
+                missed.add(sender.principal(), store);
+            }
             case PieceAdmission.Defer _ -> host.monitor().count("pieces_deferred", 1);
             case PieceAdmission.Reject(Fault fault) -> host.monitor().blame(sender, fault);
         }
+    }
+
+    /** The repairer checks a piece when it needs it, and looks only among those from the batch's own disperser. */
+    public void onMissed(Peer sender, List<Store> stores) {
+        stores.forEach(store -> missed.add(sender.principal(), store));
     }
 
     public void onOffer(Peer sender, PiecesOffered offer) {

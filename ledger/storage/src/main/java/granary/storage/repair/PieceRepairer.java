@@ -1,5 +1,9 @@
 package granary.storage.repair;
 
+import java.util.Optional;
+import granary.protocol.verify.BatchVerifier;
+import granary.protocol.message.StorageMessage.Store;
+import granary.protocol.dispersal.PieceBacklog;
 import static java.util.Objects.requireNonNull;
 
 import granary.protocol.batch.Piece;
@@ -27,7 +31,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** Rebuilds the pieces that this node lacks from other nodes' pieces, starting with those that it signed for. A newcomer first tries to copy each. */
+/** Rebuilds the pieces that this node lacks from other nodes' pieces, starting with those that it signed for. A newcomer first tries to copy each.
+ * A piece that its disperser has sent late is only checked and stored. */
 public final class PieceRepairer {
     /** The batches that may be under repair at once. */
     private static final int MAX_BATCHES = 256;
@@ -47,6 +52,9 @@ public final class PieceRepairer {
         private final RepairQueue backlog;
         private final RepairQueue.Item item;
 
+        /** The size of the batch, if it has to be fetched. */
+        private long bytes;
+
         Repair(RepairQueue backlog, RepairQueue.Item item) {
             this.backlog = backlog;
             this.item = item;
@@ -60,6 +68,7 @@ public final class PieceRepairer {
     private final Host host;
     private final Disk disk;
     private final MissingPieces missing;
+    private final PieceBacklog missed;
     private final PieceIndex index;
     private final StorageReadiness readiness;
     private final EvidenceStore evidenceStore;
@@ -86,6 +95,7 @@ public final class PieceRepairer {
             Host host,
             Disk disk,
             MissingPieces missing,
+            PieceBacklog missed,
             PieceIndex index,
             StorageReadiness readiness,
             EvidenceStore evidenceStore,
@@ -98,6 +108,7 @@ public final class PieceRepairer {
         this.host = host;
         this.disk = disk;
         this.missing = missing;
+        this.missed = missed;
         this.index = index;
         this.readiness = readiness;
         this.evidenceStore = evidenceStore;
@@ -199,18 +210,39 @@ public final class PieceRepairer {
                 + Math.max(background.waitMillis(), missing.size() > repairs.size() ? 0 : gatherMillis);
     }
 
-    /** Returns how many it has started. */
+    /** Returns how many it has started, apart from those whose pieces were at hand. */
     private int startSomeOf(RepairQueue backlog, int most) {
         int started = 0;
+        var atHand = new ArrayList<Repair>();
+        var pieces = new ArrayList<RebuiltPiece>();
         while (started < most && repairs.size() < MAX_BATCHES && bytesInRepair < MAX_BYTES && rate.waitMillis() == 0) {
             RepairQueue.Item item = backlog.take();
             if (item == null) {
                 break;
             }
-            start(new Repair(backlog, item));
-            started++;
+            var repair = new Repair(backlog, item);
+            Optional<Piece> own = takeMissed(item.batch());
+            if (own.isPresent() && repairs.putIfAbsent(item.batch().id(), repair) == null) {
+                atHand.add(repair);
+                pieces.add(RebuiltPiece.own(item.batch().header(), own.get()));
+            } else {
+                start(repair);
+                started++;
+            }
+        }
+        if (!atHand.isEmpty()) {
+            host.monitor().count("pieces_from_dispersers", atHand.size());
+            keep(atHand, pieces);
         }
         return started;
+    }
+
+    private Optional<Piece> takeMissed(CertifiedBatch batch) {
+        BatchVerifier verifier = identity.verifier().batches();
+        return Optional.ofNullable(missed.take(batch.header().disperser(), batch.id()))
+                .map(Store::piece)
+                .filter(piece -> piece.index() == verifier.code().pieceOf(identity.self().index(), batch.id()))
+                .filter(piece -> verifier.piece(batch.header(), piece).holds());
     }
 
     private void start(Repair repair) {
@@ -220,7 +252,8 @@ public final class PieceRepairer {
             finish(List.of(repair), new Writes());
             return;
         }
-        bytesInRepair += batch.header().length();
+        repair.bytes = batch.header().length();
+        bytesInRepair += repair.bytes;
         if (copier.canCopy(batch.header())) {
             copier.copy(
                     batch.header(), copied -> copied.ifPresentOrElse(own -> keepCopy(repair, own), () -> fetch(batch)));
@@ -279,7 +312,7 @@ public final class PieceRepairer {
             for (Repair repair : done) {
                 repair.backlog.onRemoved(repair.item);
                 if (repairs.remove(repair.batch().id(), repair)) {
-                    bytesInRepair -= repair.batch().header().length();
+                    bytesInRepair -= repair.bytes;
                 }
             }
             repaired.run();
