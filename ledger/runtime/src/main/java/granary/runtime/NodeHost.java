@@ -182,6 +182,10 @@ public final class NodeHost implements AutoCloseable {
         }
     }
 
+    Epoch epoch() {
+        return dispatcher.links().roster().directory().epoch();
+    }
+
     /** Serves metrics, health and readiness until this is closed. */
     public synchronized void serveOperator(InetSocketAddress address) {
         var subject = new HostedNode(

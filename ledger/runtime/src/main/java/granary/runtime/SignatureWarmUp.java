@@ -1,5 +1,6 @@
 package granary.runtime;
 
+import java.util.function.BooleanSupplier;
 import granary.protocol.crypto.Ed25519;
 import granary.protocol.crypto.SignatureWarmUpWorkload;
 import java.time.Duration;
@@ -27,11 +28,18 @@ final class SignatureWarmUp {
 
     private static final Duration EAGER_REST = Duration.ofMillis(20);
 
+    private static final Duration POLL = Duration.ofSeconds(1);
+
     private SignatureWarmUp() {}
 
-    /** Only the first call of this or {@link #startEagerly} in a process does anything. */
+    /** Only the first call of any of these methods in a process does anything. */
     static void start() {
-        start(0);
+        start(() -> true, 0);
+    }
+
+    /** A warm-up takes a second of processor time, which a process that checks few signatures would not win back for minutes. */
+    static void startOnce(BooleanSupplier hasMuchToCheck) {
+        start(hasMuchToCheck, 0);
     }
 
     /**
@@ -39,16 +47,20 @@ final class SignatureWarmUp {
      * times as much. The compiler takes the busiest code first, so short rests put this ahead of all else.
      */
     static void startEagerly() {
-        start(EAGER_ROUNDS);
+        start(() -> true, EAGER_ROUNDS);
     }
 
-    private static void start(int eagerRounds) {
+    private static void start(BooleanSupplier isDue, int eagerRounds) {
         if (!STARTED.getAndSet(true)) {
             Thread.ofPlatform()
                     .name("signature-warm-up")
                     .daemon()
-                    .start(() -> SignatureWarmUpWorkload.of(Ed25519.SCHEME)
-                            .ifPresent(workload -> warmUp(workload, eagerRounds)));
+                    .start(() -> {
+                while (!isDue.getAsBoolean()) {
+                    LockSupport.parkNanos(POLL.toNanos());
+                }
+                SignatureWarmUpWorkload.of(Ed25519.SCHEME).ifPresent(workload -> warmUp(workload, eagerRounds));
+            });
         }
     }
 

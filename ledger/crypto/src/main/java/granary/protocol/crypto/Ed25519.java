@@ -1,5 +1,7 @@
 package granary.protocol.crypto;
 
+import java.util.Optional;
+import java.security.Provider;
 import granary.protocol.curve.BatchEquation;
 import granary.protocol.curve.KnownKeys;
 import granary.protocol.curve.SignatureEquation;
@@ -64,6 +66,11 @@ public final class Ed25519 implements SignatureScheme {
     @Override
     public void expect(List<PublicKey> keys) {
         keys.forEach(key -> knownKeys.add(key.encoding()));
+    }
+
+    /** The native library, where it has loaded. It has other algorithms too. */
+    public Optional<Provider> nativeProvider() {
+        return Optional.ofNullable(accelerator).map(NativeEd25519::provider);
     }
 
     void useBatchEquation() {

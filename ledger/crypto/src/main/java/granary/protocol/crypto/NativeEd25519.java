@@ -54,6 +54,10 @@ final class NativeEd25519 {
         return null;
     }
 
+    Provider provider() {
+        return Library.provider();
+    }
+
     static boolean fits(byte[] message) {
         return message.length <= MAX_MESSAGE_BYTES;
     }

@@ -1,5 +1,8 @@
 package granary.protocol.curve;
 
+import com.sun.management.HotSpotDiagnosticMXBean;
+import java.lang.management.ManagementFactory;
+
 /**
  * Tells whether the Vector API is present and the processor's vectors are wide enough for this package to be fast. It
  * is safe to call in a JVM that lacks the Vector API.
@@ -25,7 +28,13 @@ public final class VectorSupport {
     private VectorSupport() {}
 
     public static boolean areWide() {
-        return IS_PRESENT && Field.LANES >= MIN_LANES;
+        return IS_PRESENT && Field.LANES >= MIN_LANES && hasFusedMultiplyAdd();
+    }
+
+    /** Without the instruction, the JDK computes each product with {@code BigDecimal}. */
+    private static boolean hasFusedMultiplyAdd() {
+        var options = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
+        return options == null || Boolean.parseBoolean(options.getVMOption("UseFMA").getValue());
     }
 
     private static boolean loadIfAsked() {

@@ -1,5 +1,7 @@
 package granary.runtime.link;
 
+import java.util.Optional;
+import java.security.Provider;
 import granary.protocol.codec.LayoutWriter;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.crypto.Ed25519;
@@ -53,9 +55,11 @@ record LinkKey(PrivateKey secret, X509Certificate certificate) {
         return key;
     }
 
+    /** The JDK's own generator would first compute a table, which takes a new process a tenth of a second. */
     static KeyPair newPair() {
         try {
-            var generator = KeyPairGenerator.getInstance("EC");
+            Optional<Provider> quick = Ed25519.SCHEME.nativeProvider();
+            var generator = quick.isPresent() ? KeyPairGenerator.getInstance("EC", quick.get()) : KeyPairGenerator.getInstance("EC");
             generator.initialize(new ECGenParameterSpec("secp256r1"));
             return generator.generateKeyPair();
         } catch (GeneralSecurityException e) {
