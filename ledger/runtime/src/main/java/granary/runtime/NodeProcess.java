@@ -84,7 +84,8 @@ public final class NodeProcess {
             Runtime.getRuntime().halt(0);
         }));
         host.serveOperator(operatorAddress);
-        SignatureWarmUp.startOnce(() -> self.layer() != Layer.STORAGE || host.epoch().hasLane(self));
+        SignatureWarmUp.startOnce(
+                () -> self.layer() != Layer.STORAGE || host.epoch().hasLane(self));
         LOG.info(
                 "{} is listening on {}:{}, and for its operator on {}:{}, as process {} of release {}",
                 self,

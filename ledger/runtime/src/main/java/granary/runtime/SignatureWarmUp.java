@@ -1,11 +1,11 @@
 package granary.runtime;
 
-import java.util.function.BooleanSupplier;
 import granary.protocol.crypto.Ed25519;
 import granary.protocol.crypto.SignatureWarmUpWorkload;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -52,10 +52,7 @@ final class SignatureWarmUp {
 
     private static void start(BooleanSupplier isDue, int eagerRounds) {
         if (!STARTED.getAndSet(true)) {
-            Thread.ofPlatform()
-                    .name("signature-warm-up")
-                    .daemon()
-                    .start(() -> {
+            Thread.ofPlatform().name("signature-warm-up").daemon().start(() -> {
                 while (!isDue.getAsBoolean()) {
                     LockSupport.parkNanos(POLL.toNanos());
                 }

@@ -1,9 +1,8 @@
 package granary.storage;
 
-import granary.protocol.message.StorageMessage.Forwarded;
-import granary.protocol.dispersal.PieceBacklog;
 import granary.protocol.certificate.SignedHeader;
 import granary.protocol.chain.ChainSegment;
+import granary.protocol.dispersal.PieceBacklog;
 import granary.protocol.genesis.ClientId;
 import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
@@ -12,6 +11,7 @@ import granary.protocol.message.ClientMessage.Submit;
 import granary.protocol.message.ExecutionMessage.Voided;
 import granary.protocol.message.Message;
 import granary.protocol.message.StorageMessage.DeferAcknowledgements;
+import granary.protocol.message.StorageMessage.Forwarded;
 import granary.protocol.message.StorageMessage.Pieces;
 import granary.protocol.message.StorageMessage.PiecesOffered;
 import granary.protocol.message.StorageMessage.PiecesWanted;
@@ -51,7 +51,12 @@ final class EpochIntake {
     private final List<SignedHeader> fromLastIncarnation;
 
     EpochIntake(
-            NodeIdentity identity, Host lasting, PieceStore pieceStore, PieceCache cache, PieceBacklog missed, StorageReadiness readiness) {
+            NodeIdentity identity,
+            Host lasting,
+            PieceStore pieceStore,
+            PieceCache cache,
+            PieceBacklog missed,
+            StorageReadiness readiness) {
         scope = new HostScope(lasting);
         Host host = scope.host();
         quotas = new LaneQuotas(identity.epoch(), host.clock(), pieceStore);

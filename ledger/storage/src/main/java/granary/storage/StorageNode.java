@@ -1,9 +1,9 @@
 package granary.storage;
 
-import granary.protocol.dispersal.PieceBacklog;
 import granary.protocol.certificate.CertifiedBatch;
 import granary.protocol.chain.ChainSegment;
 import granary.protocol.charter.Charter;
+import granary.protocol.dispersal.PieceBacklog;
 import granary.protocol.evidence.store.EvidenceServer;
 import granary.protocol.evidence.store.EvidenceStore;
 import granary.protocol.genesis.ClientId;

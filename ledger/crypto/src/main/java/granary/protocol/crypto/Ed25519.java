@@ -1,12 +1,12 @@
 package granary.protocol.crypto;
 
-import java.util.Optional;
-import java.security.Provider;
 import granary.protocol.curve.BatchEquation;
 import granary.protocol.curve.KnownKeys;
 import granary.protocol.curve.SignatureEquation;
+import java.security.Provider;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -34,7 +34,8 @@ public final class VectorSupport {
     /** Without the instruction, the JDK computes each product with {@code BigDecimal}. */
     private static boolean hasFusedMultiplyAdd() {
         var options = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
-        return options == null || Boolean.parseBoolean(options.getVMOption("UseFMA").getValue());
+        return options == null
+                || Boolean.parseBoolean(options.getVMOption("UseFMA").getValue());
     }
 
     private static boolean loadIfAsked() {

@@ -1,7 +1,5 @@
 package granary.runtime.link;
 
-import java.util.Optional;
-import java.security.Provider;
 import granary.protocol.codec.LayoutWriter;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.crypto.Ed25519;
@@ -15,6 +13,7 @@ import java.security.GeneralSecurityException;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.security.PrivateKey;
+import java.security.Provider;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
@@ -23,6 +22,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.HexFormat;
 import java.util.Map;
+import java.util.Optional;
 import java.util.WeakHashMap;
 import javax.security.auth.x500.X500Principal;
 
@@ -59,7 +59,9 @@ record LinkKey(PrivateKey secret, X509Certificate certificate) {
     static KeyPair newPair() {
         try {
             Optional<Provider> quick = Ed25519.SCHEME.nativeProvider();
-            var generator = quick.isPresent() ? KeyPairGenerator.getInstance("EC", quick.get()) : KeyPairGenerator.getInstance("EC");
+            var generator = quick.isPresent()
+                    ? KeyPairGenerator.getInstance("EC", quick.get())
+                    : KeyPairGenerator.getInstance("EC");
             generator.initialize(new ECGenParameterSpec("secp256r1"));
             return generator.generateKeyPair();
         } catch (GeneralSecurityException e) {

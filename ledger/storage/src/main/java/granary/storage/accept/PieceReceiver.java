@@ -1,10 +1,10 @@
 package granary.storage.accept;
 
-import granary.protocol.dispersal.PieceBacklog;
 import granary.protocol.certificate.BatchHeader;
 import granary.protocol.certificate.SignedHeader;
 import granary.protocol.chain.ChainSegment;
 import granary.protocol.crypto.Hash;
+import granary.protocol.dispersal.PieceBacklog;
 import granary.protocol.dispersal.TickPhase;
 import granary.protocol.genesis.ClientId;
 import granary.protocol.genesis.Peer;

@@ -1,24 +1,23 @@
 package granary.storage.repair;
 
-import java.util.Optional;
-import granary.protocol.verify.BatchVerifier;
-import granary.protocol.message.StorageMessage.Store;
-import granary.protocol.dispersal.PieceBacklog;
 import static java.util.Objects.requireNonNull;
 
 import granary.protocol.batch.Piece;
 import granary.protocol.certificate.BatchHeader;
 import granary.protocol.certificate.CertifiedBatch;
 import granary.protocol.crypto.Hash;
+import granary.protocol.dispersal.PieceBacklog;
 import granary.protocol.evidence.store.EvidenceStore;
 import granary.protocol.follow.PieceFetcher;
 import granary.protocol.genesis.Peer;
 import granary.protocol.message.StorageMessage.PiecesAnswer;
+import granary.protocol.message.StorageMessage.Store;
 import granary.protocol.port.Clock;
 import granary.protocol.port.Disk;
 import granary.protocol.port.Host;
 import granary.protocol.port.NodeIdentity;
 import granary.protocol.port.Writes;
+import granary.protocol.verify.BatchVerifier;
 import granary.protocol.verify.FetchedBatch;
 import granary.protocol.volume.BackgroundPace;
 import granary.protocol.volume.BackgroundPace.Tally;
@@ -30,6 +29,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** Rebuilds the pieces that this node lacks from other nodes' pieces, starting with those that it signed for. A newcomer first tries to copy each.
  * A piece that its disperser has sent late is only checked and stored. */
@@ -241,7 +241,8 @@ public final class PieceRepairer {
         BatchVerifier verifier = identity.verifier().batches();
         return Optional.ofNullable(missed.take(batch.header().disperser(), batch.id()))
                 .map(Store::piece)
-                .filter(piece -> piece.index() == verifier.code().pieceOf(identity.self().index(), batch.id()))
+                .filter(piece ->
+                        piece.index() == verifier.code().pieceOf(identity.self().index(), batch.id()))
                 .filter(piece -> verifier.piece(batch.header(), piece).holds());
     }
 

@@ -81,10 +81,14 @@ class MissedPiecesTest {
         layer.liar(0).send(node.id(), new Forwarded(List.of(honest.storeFor(node))));
         layer.liar(1).send(node.id(), new Forwarded(List.of(flooders.storeFor(node))));
 
-        var junk = new Piece(0, Bytes.wrap(new byte[1 << 20]), honest.pieceOf(node).path());
+        var junk =
+                new Piece(0, Bytes.wrap(new byte[1 << 20]), honest.pieceOf(node).path());
         for (int megabyte = 0; megabyte < 17; megabyte++) {
             layer.world.runFor(50);
-            layer.liar(1).send(node.id(), new Forwarded(List.of(new Store(HandCut.of(layer, 1).signedHeader(), junk))));
+            layer.liar(1)
+                    .send(
+                            node.id(),
+                            new Forwarded(List.of(new Store(HandCut.of(layer, 1).signedHeader(), junk))));
         }
         layer.world.runUntil(() -> node.monitor().metric("pieces_repaired") == 2, 12_000);
 
