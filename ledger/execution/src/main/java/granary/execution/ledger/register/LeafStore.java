@@ -1,5 +1,6 @@
 package granary.execution.ledger.register;
 
+import granary.protocol.register.OpeningRecords;
 import granary.protocol.codec.LayoutReader;
 import granary.protocol.codec.LayoutWriter;
 import granary.protocol.crypto.Hash;
@@ -59,16 +60,14 @@ public final class LeafStore {
         growths.forEach(growth -> heapBytes += growth);
     }
 
-    /** Writes the first so many leaves of an empty store. */
-    void fill(int count, IntFunction<RegisterLeaf> leaf, Parallel parallel) {
+    /** Writes the leaves of height 0 into an empty store. */
+    void fill(OpeningRecords records, Parallel parallel) {
+        int count = records.size();
         reserve(count);
         int perPart = 32 * GROUP_SIZE;
         parallel.forEach(Math.ceilDiv(count, perPart), part -> {
-            int bytes = HEADER_BYTES;
             for (int from = part * perPart; from < Math.min(count, (part + 1) * perPart); from += GROUP_SIZE) {
-                byte[] group = encodeGroup(leaf, from, count, bytes);
-                groups[from / GROUP_SIZE] = group;
-                bytes = group.length;
+groups[from / GROUP_SIZE] = encodeGroup(records, from);
             }
         });
         for (int from = 0; from < count; from += GROUP_SIZE) {
@@ -194,18 +193,13 @@ public final class LeafStore {
         }
     }
 
-    private static byte[] encodeGroup(IntFunction<RegisterLeaf> leaf, int from, int until, int likelyBytes) {
-        var out = new LayoutWriter(likelyBytes).raw(EMPTY_GROUP);
+    private static byte[] encodeGroup(OpeningRecords records, int from) {
         var ends = new int[GROUP_SIZE];
+        int count = Math.min(GROUP_SIZE, records.size() - from);
+        byte[] group = records.leaves(from, from + count, HEADER_BYTES, ends);
+        INTS.set(group, 0, HEADER_BYTES);
         for (int item = 0; item < GROUP_SIZE; item++) {
-            if (from + item < until) {
-                leaf.apply(from + item).write(out);
-            }
-            ends[item] = out.length();
-        }
-        byte[] group = out.toArray();
-        for (int item = 0; item < GROUP_SIZE; item++) {
-            INTS.set(group, (item + 1) * Integer.BYTES, ends[item]);
+            INTS.set(group, (item + 1) * Integer.BYTES, ends[Math.min(item, count - 1)]);
         }
         return group;
     }

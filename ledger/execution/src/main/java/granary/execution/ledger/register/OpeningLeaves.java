@@ -11,10 +11,8 @@ public final class OpeningLeaves {
     private OpeningLeaves() {}
 
     public static LeafStore of(Epoch epoch, OpeningAccounts opening, Parallel parallel) {
-        var records = new OpeningRecords(epoch.genesis(), opening);
-        int size = records.size();
         var leaves = new LeafStore();
-        leaves.fill(size, slot -> new RegisterLeaf(records.key((slot + 1) % size), records.get(slot)), parallel);
+        leaves.fill(new OpeningRecords(epoch.genesis(), opening), parallel);
         return leaves;
     }
 }
