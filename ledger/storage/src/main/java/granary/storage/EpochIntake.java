@@ -11,7 +11,7 @@ import granary.protocol.message.ClientMessage.Submit;
 import granary.protocol.message.ExecutionMessage.Voided;
 import granary.protocol.message.Message;
 import granary.protocol.message.StorageMessage.DeferAcknowledgements;
-import granary.protocol.message.StorageMessage.Forwarded;
+import granary.protocol.message.StorageMessage.MissedPieces;
 import granary.protocol.message.StorageMessage.Pieces;
 import granary.protocol.message.StorageMessage.PiecesOffered;
 import granary.protocol.message.StorageMessage.PiecesWanted;
@@ -92,7 +92,7 @@ final class EpochIntake {
                     sharers.onPiece(client);
                 }
             }
-            case Forwarded(List<Store> missed) -> receiver.onMissed(sender, missed);
+            case MissedPieces(List<Store> missed) -> receiver.onMissed(sender, missed);
             case PiecesOffered offer -> receiver.onOffer(sender, offer);
             case Submit submit when sender instanceof ClientId client -> disperser.onSubmit(client, submit);
             default -> {

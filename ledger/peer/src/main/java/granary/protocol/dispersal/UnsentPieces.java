@@ -4,17 +4,17 @@ import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Principal;
 import granary.protocol.genesis.ProtocolVersions;
-import granary.protocol.message.StorageMessage.Forwarded;
+import granary.protocol.message.StorageMessage.MissedPieces;
 import granary.protocol.message.StorageMessage.Store;
 import granary.protocol.port.Host;
 import java.util.List;
 
-/** Keeps the pieces for which a holder's link was down or full, and forwards them once it is idle. See journal/missed-pieces.md. */
+/** Keeps the pieces for which a holder's link was down or full, and sends them once it is idle. See journal/missed-pieces.md. */
 final class UnsentPieces {
-    /** How often a disperser forwards missed pieces to the holders that are back. */
+    /** How often a disperser sends missed pieces to the holders that are back. */
     private static final long PERIOD_MILLIS = 250;
 
-    /** About how much it forwards to each at a time. */
+    /** About how much it sends to each at a time. */
     private static final int MESSAGE_BYTES = 192 << 10;
 
     private final Epoch epoch;
@@ -38,17 +38,17 @@ final class UnsentPieces {
     private void keepTicking() {
         if (!ticking) {
             ticking = true;
-            host.clock().after(PERIOD_MILLIS, this::forward);
+            host.clock().after(PERIOD_MILLIS, this::sendSome);
         }
     }
 
-    private void forward() {
+    private void sendSome() {
         ticking = false;
         backlog.forgetOld();
         for (Principal holder : backlog.peers()) {
             if (host.network().isDrained(holder.asPeer())) {
                 List<Store> stores = backlog.takeOldest(holder, MESSAGE_BYTES);
-                host.network().send(holder.asPeer(), new Forwarded(stores));
+                host.network().send(holder.asPeer(), new MissedPieces(stores));
             }
             keepTicking();
         }

@@ -96,8 +96,8 @@ public sealed interface StorageMessage extends Message {
     }
 
     /**
-     * A storage node sends an executor, once a tick, the pieces that it has just accepted. From version 3 a disperser also
-     * sends a storage node the pieces that it has missed, which are kept only if their batches are ordered. They promise nothing.
+     * A storage node sends an executor, once a tick, the pieces that it has just accepted. They
+     * promise nothing.
      */
     record Forwarded(List<Store> pieces) implements StorageMessage {
         public static final int MAX_PIECES = 256;
@@ -105,6 +105,17 @@ public sealed interface StorageMessage extends Message {
         public Forwarded {
             pieces = List.copyOf(pieces);
             MalformedException.require(pieces.size() <= MAX_PIECES, "too many pieces are forwarded");
+        }
+    }
+
+    /**
+     * A disperser sends a storage node the pieces for which its link was down or full. The node keeps those of ordered batches, and
+     * signs for none. Only version 3 and later have this message.
+     */
+    record MissedPieces(List<Store> pieces) implements StorageMessage {
+        public MissedPieces {
+            pieces = List.copyOf(pieces);
+            MalformedException.require(pieces.size() <= Forwarded.MAX_PIECES, "too many missed pieces are sent");
         }
     }
 

@@ -1,22 +1,22 @@
 package granary.protocol.register;
 
-import granary.protocol.transaction.Origins;
-import granary.protocol.crypto.PublicKey;
-import java.nio.ByteOrder;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
 import static java.util.stream.Collectors.groupingBy;
 
 import granary.protocol.codec.LayoutReader;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.crypto.Hash;
+import granary.protocol.crypto.PublicKey;
 import granary.protocol.genesis.AccountNumbering;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.transaction.AccountStatus;
 import granary.protocol.transaction.AssetId;
 import granary.protocol.transaction.Keyring;
 import granary.protocol.transaction.Operation.DefineAsset;
+import granary.protocol.transaction.Origins;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.math.BigInteger;
+import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -146,7 +146,11 @@ public final class OpeningRecords {
         byte[] asset = assetOf(index);
         System.arraycopy(asset, 0, out, at, asset.length);
         System.arraycopy(
-                packed, accountStarts[index] + KEYRING, out, at + asset.length + FLAG_BYTES, ONE_KEY_BYTES + Long.BYTES);
+                packed,
+                accountStarts[index] + KEYRING,
+                out,
+                at + asset.length + FLAG_BYTES,
+                ONE_KEY_BYTES + Long.BYTES);
     }
 
     private byte[] assetOf(int index) {
@@ -195,11 +199,10 @@ public final class OpeningRecords {
     }
 
     private void addBook(Genesis genesis, MemberBook book) {
-            MalformedException.require(
-                    book.accounts()
-                            <= genesis.capacity().limitsOf(book.member()).accounts(),
-                    "member " + book.member() + " has more founding accounts than its capacity");
-others.add(book);
+        MalformedException.require(
+                book.accounts() <= genesis.capacity().limitsOf(book.member()).accounts(),
+                "member " + book.member() + " has more founding accounts than its capacity");
+        others.add(book);
     }
 
     private void addCatalogues() {

@@ -53,14 +53,14 @@ public record Direction(End from, End to) {
 
     private boolean carriesStorage(Envelope envelope) {
         return switch (envelope.getStorage().getKindCase()) {
-            case STORE, PIECES_OFFERED -> is(End.MEMBER, End.HOLDER) || is(End.HOLDER, End.HOLDER);
+            case STORE, MISSED_PIECES, PIECES_OFFERED -> is(End.MEMBER, End.HOLDER) || is(End.HOLDER, End.HOLDER);
             case REPAIRING -> is(End.HOLDER, End.HOLDER);
             case STRIPE_REQUEST -> is(End.HOLDER, End.HOLDER) || is(End.EXECUTOR, End.HOLDER);
             case STRIPE_PIECES -> is(End.HOLDER, End.HOLDER) || is(End.HOLDER, End.EXECUTOR);
             case PIECES_WANTED -> from == End.HOLDER;
             case ACKNOWLEDGED -> is(End.HOLDER, End.ORDERER);
             case SIGN_ALONE, DEFER_ACKNOWLEDGEMENTS -> is(End.ORDERER, End.HOLDER);
-            case FORWARDED -> is(End.HOLDER, End.EXECUTOR) || is(End.HOLDER, End.HOLDER) || is(End.MEMBER, End.HOLDER);
+            case FORWARDED -> is(End.HOLDER, End.EXECUTOR);
             case PIECES -> (from == End.HOLDER && to != End.ORDERER) || is(End.EXECUTOR, End.HOLDER);
             case SEALED, WANT_FORWARDING -> is(End.EXECUTOR, End.HOLDER);
             case PIECE_REQUEST, SEAL_REQUEST, LANE_SUSPENDED, LANE_SHARED, KIND_NOT_SET -> true;

@@ -26,6 +26,7 @@ import granary.protocol.message.StorageMessage.SignAlone;
 import granary.protocol.message.StorageMessage.Store;
 import granary.protocol.state.Seal;
 import granary.protocol.wire.generated.StorageProto.Storage;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -45,10 +46,8 @@ final class StorageWire {
                 out.setAcknowledged(pack(acknowledgement)).setAtHalfPace(atHalfPace);
             case SignAlone(var batches) ->
                 out.setSignAlone(Storage.Batches.newBuilder().addAllBatches(packAll(batches)));
-            case Forwarded(var pieces) ->
-                out.setForwarded(Storage.Forwarded.newBuilder()
-                        .addAllPieces(
-                                pieces.stream().map(StorageWire::encodeStore).toList()));
+            case Forwarded(var pieces) -> out.setForwarded(encodeStores(pieces));
+            case StorageMessage.MissedPieces(var pieces) -> out.setMissedPieces(encodeStores(pieces));
             case PieceRequest request -> out.setPieceRequest(encodeRequest(request));
             case StorageMessage.StripeRequest request -> out.setStripeRequest(encodeStripeRequest(request));
             case StorageMessage.StripePieces(var request, var pieces, var busyMillis) ->
@@ -85,10 +84,8 @@ final class StorageWire {
             case ACKNOWLEDGED ->
                 new Acknowledged(unpack(in.getAcknowledged(), Acknowledgement::read), in.getAtHalfPace());
             case SIGN_ALONE -> new SignAlone(unpackAll(in.getSignAlone().getBatchesList(), BatchHeader::read));
-            case FORWARDED ->
-                new Forwarded(in.getForwarded().getPiecesList().stream()
-                        .map(StorageWire::decodeStore)
-                        .toList());
+            case FORWARDED -> new Forwarded(decodeStores(in.getForwarded()));
+            case MISSED_PIECES -> new StorageMessage.MissedPieces(decodeStores(in.getMissedPieces()));
             case PIECE_REQUEST -> decodeRequest(in.getPieceRequest());
             case STRIPE_REQUEST -> decodeStripeRequest(in.getStripeRequest());
             case STRIPE_PIECES -> decodeStripe(in.getStripePieces());
@@ -156,6 +153,15 @@ final class StorageWire {
                 .setSignedHeader(pack(store.signedHeader()))
                 .setPiece(pack(store.piece()))
                 .build();
+    }
+
+    private static Storage.Forwarded.Builder encodeStores(List<Store> stores) {
+        return Storage.Forwarded.newBuilder()
+                .addAllPieces(stores.stream().map(StorageWire::encodeStore).toList());
+    }
+
+    private static List<Store> decodeStores(Storage.Forwarded in) {
+        return in.getPiecesList().stream().map(StorageWire::decodeStore).toList();
     }
 
     private static Store decodeStore(Storage.Store in) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import granary.protocol.Samples;
 import granary.protocol.codec.Bytes;
+import granary.protocol.codec.LayoutWriter;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.crypto.Hash;
 import granary.protocol.genesis.Capacity;
@@ -71,6 +72,34 @@ class OpeningAccountsTest {
     }
 
     @Test
+    void theirLeavesAreThoseOfTheirRecords() {
+        var oats = new AssetId(1, "OATS");
+        var two = new Keyring(
+                1, List.of(Samples.payer(0).publicKey(), Samples.payer(1).publicKey()));
+        for (Keyring second : List.of(KEYS, two)) {
+            OpeningAccounts accounts = OpeningAccounts.of(
+                    List.of(new DefineAsset(oats, CENTS, 7), new DefineAsset(DOLLARS, CENTS, 1_000_000)),
+                    Stream.of(
+                            dollars(2, Long.MAX_VALUE),
+                            new Opening(3, oats, second, 9),
+                            dollars(7, 1),
+                            dollars(1_000_000, 2)));
+            var records = new OpeningRecords(genesis(accounts.pin()), accounts);
+            var expected = new LayoutWriter().raw(new byte[3]);
+            var expectedEnds = new int[records.size()];
+            for (int index = 0; index < records.size(); index++) {
+                expected.put(new RegisterLeaf(
+                        records.get((index + 1) % records.size()).key(), records.get(index)));
+                expectedEnds[index] = expected.length();
+            }
+
+            var ends = new int[records.size()];
+            assertThat(records.leaves(0, records.size(), 3, ends)).isEqualTo(expected.toArray());
+            assertThat(ends).isEqualTo(expectedEnds);
+        }
+    }
+
+    @Test
     void aFileThatIsMiscountedOrCutShortIsRefused() {
         OpeningAccounts accounts = OpeningAccounts.of(ASSETS, Stream.of(dollars(0, 5)));
         byte[] packed = accounts.packed().array();
@@ -94,21 +123,25 @@ class OpeningAccountsTest {
         return new Opening(number, DOLLARS, KEYS, balance);
     }
 
-    /** In a network of version 2 with two members, which may have two accounts each. */
     private static List<RegisterRecord> records(OpeningAccounts accounts, OpeningAccountsDigest pin) {
-        Genesis sample = Samples.GENESIS;
-        var genesis = new Genesis(
-                "two members",
-                0,
-                Timing.STANDARD,
-                Capacity.standard(2, 6).withLimits(new RecordLimits(2, 1)),
-                List.of(
-                        sample.members().getFirst(),
-                        new Member("Mill", Samples.key("member:1").publicKey())),
-                List.of(sample.ordering(), sample.storage(), sample.execution()),
-                pin);
         var records = new ArrayList<RegisterRecord>();
-        accounts.forEachRecord(genesis.atVersion(2), records::add);
+        accounts.forEachRecord(genesis(pin), records::add);
         return records;
+    }
+
+    /** A network of version 2 with two members, which may have two accounts each. */
+    private static Genesis genesis(OpeningAccountsDigest pin) {
+        Genesis sample = Samples.GENESIS;
+        return new Genesis(
+                        "two members",
+                        0,
+                        Timing.STANDARD,
+                        Capacity.standard(2, 6).withLimits(new RecordLimits(2, 1)),
+                        List.of(
+                                sample.members().getFirst(),
+                                new Member("Mill", Samples.key("member:1").publicKey())),
+                        List.of(sample.ordering(), sample.storage(), sample.execution()),
+                        pin)
+                .atVersion(2);
     }
 }

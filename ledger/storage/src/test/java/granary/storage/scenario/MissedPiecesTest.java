@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import granary.protocol.batch.Piece;
 import granary.protocol.codec.Bytes;
-import granary.protocol.message.StorageMessage.Forwarded;
+import granary.protocol.message.StorageMessage.MissedPieces;
 import granary.protocol.message.StorageMessage.Store;
 import granary.testbed.sim.SimNode;
 import java.util.List;
@@ -31,9 +31,12 @@ class MissedPiecesTest {
             layer.world.runFor(200);
         }
 
+        layer.world.runFor(1000);
         node.restart();
-        layer.world.runUntil(() -> node.monitor().metric("pieces_repaired") == 50, 12_000);
+        layer.world.allowWaitsOf(12_000);
+        layer.settle(List.of(node));
 
+        assertThat(node.monitor().metric("pieces_repaired")).isEqualTo(50);
         assertThat(requestsOf(node)).isZero();
         assertThat(layer.chain.certificates()).allMatch(batch -> layer.servesOwnPiece(node, batch.header()));
     }
@@ -65,7 +68,7 @@ class MissedPiecesTest {
             case ANOTHER_HOLDERS -> batch.pieceOf(layer.node(10));
         };
 
-        layer.liar(0).send(node.id(), new Forwarded(List.of(new Store(batch.signedHeader(), sent))));
+        layer.liar(0).send(node.id(), new MissedPieces(List.of(new Store(batch.signedHeader(), sent))));
         layer.world.runUntil(() -> node.monitor().metric("pieces_repaired") == 1, 12_000);
 
         assertThat(layer.servesOwnPiece(node, batch.header())).isTrue();
@@ -78,8 +81,8 @@ class MissedPiecesTest {
         HandCut flooders = HandCut.of(layer, 1);
         flooders.order(othersThan(node, layer));
         HandCut honest = orderedWithout(layer, node);
-        layer.liar(0).send(node.id(), new Forwarded(List.of(honest.storeFor(node))));
-        layer.liar(1).send(node.id(), new Forwarded(List.of(flooders.storeFor(node))));
+        layer.liar(0).send(node.id(), new MissedPieces(List.of(honest.storeFor(node))));
+        layer.liar(1).send(node.id(), new MissedPieces(List.of(flooders.storeFor(node))));
 
         var junk =
                 new Piece(0, Bytes.wrap(new byte[1 << 20]), honest.pieceOf(node).path());
@@ -88,7 +91,8 @@ class MissedPiecesTest {
             layer.liar(1)
                     .send(
                             node.id(),
-                            new Forwarded(List.of(new Store(HandCut.of(layer, 1).signedHeader(), junk))));
+                            new MissedPieces(
+                                    List.of(new Store(HandCut.of(layer, 1).signedHeader(), junk))));
         }
         layer.world.runUntil(() -> node.monitor().metric("pieces_repaired") == 2, 12_000);
 

@@ -171,6 +171,7 @@ final class Recording implements Observer {
                         1,
                         new TreeMap<>(Map.of(0, last(StorageMessage.Store.class).piece())),
                         0),
+                new StorageMessage.MissedPieces(List.of(last(StorageMessage.Store.class))),
                 new StorageMessage.Repairing(),
                 new StorageMessage.SealRequest(),
                 new StorageMessage.DeferAcknowledgements(true),

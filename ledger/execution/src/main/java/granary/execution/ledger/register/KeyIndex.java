@@ -115,7 +115,10 @@ public final class KeyIndex {
             insertRun(count, new long[] {rank, slot});
             return;
         }
-        resize(run, item + 1);
+        if (runs[run].length == 2 * item) {
+            runs[run] = Arrays.copyOf(runs[run], 2 * MAX_RUN);
+        }
+        sizes[run]++;
         runs[run][2 * item] = rank;
         runs[run][2 * item + 1] = slot;
     }

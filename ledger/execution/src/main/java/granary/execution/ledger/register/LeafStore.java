@@ -1,19 +1,16 @@
 package granary.execution.ledger.register;
 
-import granary.protocol.register.OpeningRecords;
 import granary.protocol.codec.LayoutReader;
-import granary.protocol.codec.LayoutWriter;
 import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.HashDomain;
 import granary.protocol.port.Parallel;
+import granary.protocol.register.OpeningRecords;
 import granary.protocol.register.RecordKey;
-import granary.protocol.register.RegisterLeaf;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,7 +64,7 @@ public final class LeafStore {
         int perPart = 32 * GROUP_SIZE;
         parallel.forEach(Math.ceilDiv(count, perPart), part -> {
             for (int from = part * perPart; from < Math.min(count, (part + 1) * perPart); from += GROUP_SIZE) {
-groups[from / GROUP_SIZE] = encodeGroup(records, from);
+                groups[from / GROUP_SIZE] = encodeGroup(records, from);
             }
         });
         for (int from = 0; from < count; from += GROUP_SIZE) {
@@ -109,6 +106,10 @@ groups[from / GROUP_SIZE] = encodeGroup(records, from);
 
     /** A leaf begins with the next key, and its own follows. */
     RecordKey key(int slot) {
+        EncodedAccount account = account(slot);
+        if (account != null) {
+            return new RecordKey.OfAccount(account.number());
+        }
         LayoutReader in = reader(slot);
         RecordKey.read(in);
         return RecordKey.read(in);

@@ -4,7 +4,6 @@ import granary.protocol.genesis.Epoch;
 import granary.protocol.port.Parallel;
 import granary.protocol.register.OpeningAccounts;
 import granary.protocol.register.OpeningRecords;
-import granary.protocol.register.RegisterLeaf;
 
 /** Makes the leaves of height 0, which lie in the order of their keys. The last names the first as its next. */
 public final class OpeningLeaves {
