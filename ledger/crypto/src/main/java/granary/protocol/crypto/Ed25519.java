@@ -82,14 +82,23 @@ public final class Ed25519 implements SignatureScheme {
     }
 
     boolean holdTogether(List<SignatureClaim> claims) {
-        var equations = new ArrayList<SignatureEquation>(claims.size());
-        for (SignatureClaim claim : claims) {
-            byte[] key = claim.key().bytes();
-            byte[] signature = claim.signature().bytes();
-            if (!Ed25519Encoding.isAcceptable(key, signature)) {
+        // The claims lie scattered among their transactions' objects, and each is read four times. A loop that only
+        // copies them waits for many at once, and leaves them side by side.
+        var keys = new byte[claims.size()][];
+        var signatures = new byte[keys.length][];
+        var messages = new byte[keys.length][];
+        for (int i = 0; i < keys.length; i++) {
+            SignatureClaim claim = claims.get(i);
+            keys[i] = claim.key().bytes().clone();
+            signatures[i] = claim.signature().bytes().clone();
+            messages[i] = claim.message().array();
+        }
+        var equations = new ArrayList<SignatureEquation>(keys.length);
+        for (int i = 0; i < keys.length; i++) {
+            if (!Ed25519Encoding.isAcceptable(keys[i], signatures[i])) {
                 return false;
             }
-            equations.add(SignatureEquation.of(key, claim.message().array(), signature));
+            equations.add(SignatureEquation.of(keys[i], messages[i], signatures[i]));
         }
         return BatchEquation.holds(equations, knownKeys);
     }

@@ -41,7 +41,7 @@ final class Ed25519Encoding {
         long[] y = number(encoding, 0);
         y[0] &= Long.MAX_VALUE; // The top bit is the sign of x.
         for (long[] smallOrderY : SMALL_ORDER_YS) {
-            if (compare(y, smallOrderY) == 0) {
+            if (y[0] == smallOrderY[0] && compare(y, smallOrderY) == 0) {
                 return false;
             }
         }

@@ -59,6 +59,10 @@ public enum HashDomain {
     /** Hashes inputs of one length that lie back to back, and lays their hashes back to back in another array. */
     public void hashEach(int count, byte[] source, int offset, int length, byte[] target, int targetOffset) {
         Row row = row(count, target, targetOffset);
+        if (row.group != null && length <= Sha256Group.MAX_SHORT_BYTES) {
+            row.group.hashShort(tag, count, source, offset, length, target, targetOffset);
+            return;
+        }
         for (int i = 0; i < count; i++) {
             row.add(source, offset + i * length, length);
         }

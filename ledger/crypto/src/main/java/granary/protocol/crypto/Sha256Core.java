@@ -20,11 +20,10 @@ public final class Sha256Core {
             Object.class.getModule().isOpen("sun.security.provider", Sha256Core.class.getModule());
     static final int BLOCK_BYTES = 64;
 
-    private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
+    private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
     private final Object digest;
     private final int[] state;
-    private final int[] firstState;
 
     /** These are looked up at the first use, which never comes unless the package is open. */
     private record Internals(MethodHandle create, MethodHandle state, MethodHandle compress) {
@@ -52,11 +51,19 @@ public final class Sha256Core {
         } catch (Throwable e) {
             throw unchecked(e);
         }
-        firstState = state.clone();
     }
 
     void reset() {
-        System.arraycopy(firstState, 0, state, 0, Hash.BYTES / Integer.BYTES);
+        // These are the constants of FIPS 180-4. Copying them from an array takes a call.
+        int[] words = state;
+        words[7] = 0x5be0cd19;
+        words[6] = 0x1f83d9ab;
+        words[5] = 0x9b05688c;
+        words[4] = 0x510e527f;
+        words[3] = 0xa54ff53a;
+        words[2] = 0x3c6ef372;
+        words[1] = 0xbb67ae85;
+        words[0] = 0x6a09e667;
     }
 
     void compress(byte[] block, int offset) {
@@ -68,9 +75,11 @@ public final class Sha256Core {
     }
 
     void copyHashTo(byte[] target, int offset) {
-        for (int word = 0; word < Hash.BYTES / Integer.BYTES; word++) {
-            WORDS.set(target, offset + word * Integer.BYTES, state[word]);
-        }
+        int[] words = state;
+        WORDS.set(target, offset, (long) words[0] << Integer.SIZE | Integer.toUnsignedLong(words[1]));
+        WORDS.set(target, offset + 8, (long) words[2] << Integer.SIZE | Integer.toUnsignedLong(words[3]));
+        WORDS.set(target, offset + 16, (long) words[4] << Integer.SIZE | Integer.toUnsignedLong(words[5]));
+        WORDS.set(target, offset + 24, (long) words[6] << Integer.SIZE | Integer.toUnsignedLong(words[7]));
     }
 
     private static RuntimeException unchecked(Throwable thrown) {

@@ -19,6 +19,9 @@ final class Sha256Group {
     /** An input's first block, with the tag, and its last two, with the padding, are copied. The others are read in place. */
     private static final int COPY_BYTES = 3 * BLOCK_BYTES;
 
+    /** So long an input fits its copy whole, with the tag and the padding. */
+    static final int MAX_SHORT_BYTES = COPY_BYTES - 2 - Long.BYTES;
+
     private static final byte[] PADDING = Arrays.copyOf(new byte[] {(byte) 0x80}, BLOCK_BYTES);
 
     private final Sha256Core[] cores = new Sha256Core[MAX_INPUTS];
@@ -54,15 +57,38 @@ final class Sha256Group {
             sources[count] = source;
             offsets[count] = offset;
         }
-        int copiedBlocks = (1 + copied + Long.BYTES) / BLOCK_BYTES + 1;
-        int lengthAt = copiedBlocks * BLOCK_BYTES - Long.BYTES;
-        System.arraycopy(PADDING, 0, copies, start + 1 + copied, lengthAt - 1 - copied);
-        LONGS.set(copies, start + lengthAt, (1L + length) * Byte.SIZE);
+        pad(start, copied, length);
         blocksInPlace[count] = inPlace;
-        blocks[count] = inPlace + copiedBlocks;
+        blocks[count] = inPlace + blocksOf(copied);
         mostBlocks = Math.max(mostBlocks, blocks[count]);
         cores[count].reset();
         return ++count;
+    }
+
+    /**
+     * Hashes inputs of one length that lie back to back, as most do. They share their padding, which is written once. No
+     * input may be waiting, and the length is at most {@link #MAX_SHORT_BYTES}.
+     */
+    void hashShort(byte tag, int inputs, byte[] source, int offset, int length, byte[] target, int targetOffset) {
+        for (int input = 0; input < Math.min(inputs, MAX_INPUTS); input++) {
+            copies[input * COPY_BYTES] = tag;
+            pad(input * COPY_BYTES, length, length);
+        }
+        for (int done = 0; done < inputs; done += MAX_INPUTS) {
+            int some = Math.min(MAX_INPUTS, inputs - done);
+            for (int input = 0; input < some; input++) {
+                System.arraycopy(source, offset + (done + input) * length, copies, input * COPY_BYTES + 1, length);
+                cores[input].reset();
+            }
+            for (int at = 0; at < blocksOf(length) * BLOCK_BYTES; at += BLOCK_BYTES) {
+                for (int input = 0; input < some; input++) {
+                    cores[input].compress(copies, input * COPY_BYTES + at);
+                }
+            }
+            for (int input = 0; input < some; input++) {
+                cores[input].copyHashTo(target, targetOffset + (done + input) * Hash.BYTES);
+            }
+        }
     }
 
     /** Hashes the waiting inputs, and lays their hashes back to back. */
@@ -84,5 +110,16 @@ final class Sha256Group {
             sources[input] = null;
         }
         clear();
+    }
+
+    /** Pads a copy that has so many bytes of an input of that length. */
+    private void pad(int start, int copied, int length) {
+        int lengthAt = blocksOf(copied) * BLOCK_BYTES - Long.BYTES;
+        System.arraycopy(PADDING, 0, copies, start + 1 + copied, lengthAt - 1 - copied);
+        LONGS.set(copies, start + lengthAt, (1L + length) * Byte.SIZE);
+    }
+
+    private static int blocksOf(int length) {
+        return (1 + length + Long.BYTES) / BLOCK_BYTES + 1;
     }
 }

@@ -76,7 +76,7 @@ public final class BatchEquation {
         for (int i = 0; i < hasHint.length; i++) {
             KeyShare share = shares.get(i);
             Weight weight = share.weight().reduced();
-            KnownPoint point = known.find(share.key());
+            KnownPoint point = usesHints ? null : known.find(share.key());
             if (point != null) {
                 terms.add(point, weight);
             } else if (usesHints) {

@@ -20,6 +20,10 @@ final class LittleEndian {
         return (long) WORDS.get(number, start) >>> (bit - start * Byte.SIZE);
     }
 
+    static long wordAt(byte[] number, int offset) {
+        return (long) WORDS.get(number, offset);
+    }
+
     static byte[] bytes(BigInteger value) {
         var bytes = new byte[32];
         for (int i = 0; i < bytes.length; i++) {

@@ -7,20 +7,26 @@ package granary.protocol.curve;
 final class Scalar {
     private static final int LIMB_BITS = 28;
     private static final long LIMB_MASK = (1L << LIMB_BITS) - 1;
+    private static final int PAIR_BYTES = 2 * LIMB_BITS / Byte.SIZE;
     private static final int LOW_LIMBS = 9;
     private static final long[] MINUS_C = {-0xcf5d3ed, -0x12631a5, -0x79cd658, -0xf9dea2f, -0x14de};
 
     /** Room for 2^31 products of 128 bits by 512. Every limb but the last is carried; the last has the sign. */
     private final long[] limbs = new long[24];
 
-    /** The limbs of a little-endian number of at most 64 bytes. */
+    /** The limbs of a little-endian number of 8 to 64 bytes. */
     static long[] limbs(byte[] bytes, int offset, int length) {
-        int bits = length * Byte.SIZE;
-        var limbs = new long[Math.ceilDiv(bits, LIMB_BITS)];
-        for (int i = 0; i < limbs.length; i++) {
-            long mask = (1L << Math.min(LIMB_BITS, bits - i * LIMB_BITS)) - 1;
-            limbs[i] = LittleEndian.bitsFrom(bytes, offset * Byte.SIZE + i * LIMB_BITS) & mask;
+        // Seven bytes are two limbs. What is left over is read from the end of the number's last word.
+        int pairs = (length - 1) / PAIR_BYTES;
+        var limbs = new long[2 * pairs + 2];
+        for (int pair = 0; pair < pairs; pair++) {
+            long word = LittleEndian.wordAt(bytes, offset + pair * PAIR_BYTES);
+            limbs[2 * pair] = word & LIMB_MASK;
+            limbs[2 * pair + 1] = word >>> LIMB_BITS & LIMB_MASK;
         }
+        long rest = LittleEndian.wordAt(bytes, offset + length - Long.BYTES) >>> (Long.BYTES - length + pairs * PAIR_BYTES) * Byte.SIZE;
+        limbs[2 * pairs] = rest & LIMB_MASK;
+        limbs[2 * pairs + 1] = rest >>> LIMB_BITS;
         return limbs;
     }
 

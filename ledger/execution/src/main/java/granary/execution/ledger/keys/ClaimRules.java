@@ -1,5 +1,10 @@
 package granary.execution.ledger.keys;
 
+import granary.protocol.keys.KeyLog;
+import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
+import java.util.Objects;
+import java.util.Arrays;
 import granary.execution.ledger.rules.VerifiedTransaction;
 import granary.execution.ledger.rules.WorkingState;
 import granary.protocol.chain.BlockHeader;
@@ -32,12 +37,15 @@ public final class ClaimRules {
     private final BlockHeader header;
     private final WorkingState state;
     private final KeyWindow window;
-    private final SortedMap<Integer, Appended> appendedByLog = new TreeMap<>();
+
+    /** Has a place for each log of each member, in the order of their numbers. */
+    private final @Nullable Appended[] appendedByLog;
 
     public ClaimRules(BlockHeader header, WorkingState state, KeyWindow window) {
         this.header = header;
         this.state = state;
         this.window = window;
+        appendedByLog = new Appended[state.epoch().members().size() * KeyLog.ALL.size()];
         window.forgetAt(header.timeMillis());
     }
 
@@ -95,7 +103,7 @@ public final class ClaimRules {
 
     /** Ends the block, and files the new head of each log that has grown. */
     public List<KeyLogGrowth> close(Parallel parallel) {
-        List<Appended> appended = List.copyOf(appendedByLog.values());
+        List<Appended> appended = Stream.of(appendedByLog).filter(Objects::nonNull).toList();
         var grown = new KeyLogGrowth[appended.size()];
         parallel.forEach(grown.length, log -> grown[log] = appended.get(log).hash());
         for (KeyLogGrowth growth : grown) {
@@ -105,8 +113,12 @@ public final class ClaimRules {
     }
 
     private LayoutWriter usesOf(RecordKey.OfKeyLog log) {
-        return appendedByLog.computeIfAbsent(
-                        log.number(), _ -> new Appended(log, KeyLogHead.frontierIn(state.get(log)), new LayoutWriter()))
-                .uses;
+        int place = log.member() * KeyLog.ALL.size() + log.log().code();
+        Appended appended = appendedByLog[place];
+        if (appended == null) {
+            appended = new Appended(log, KeyLogHead.frontierIn(state.get(log)), new LayoutWriter());
+            appendedByLog[place] = appended;
+        }
+        return appended.uses;
     }
 }
