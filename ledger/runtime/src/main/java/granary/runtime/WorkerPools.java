@@ -42,17 +42,19 @@ public record WorkerPools(
                 pool("client-handshake", atMostCores(Math.max(2, eventLoops)), Integer.MAX_VALUE));
     }
 
-    /** The caller takes parts too, so it never waits for a helper that a busy machine has yet to schedule. */
+    /**
+     * The caller takes parts too, so it never waits for a helper that a busy machine has yet to schedule. The first part is
+     * always its own, so work that goes on from one call to the next stays in one core's cache.
+     */
     public void forkAndJoin(int count, IntConsumer part) {
         List<FutureTask<Boolean>> tasks = IntStream.range(0, count)
                 .mapToObj(index -> new FutureTask<>(() -> part.accept(index), true))
                 .toList();
         // Only the first thread to run a task does its work.
-        Runnable takeParts = () -> tasks.forEach(FutureTask::run);
         for (int helper = Math.min(count - 1, parts.getCorePoolSize()); helper > 0; helper--) {
-            parts.execute(takeParts);
+            parts.execute(() -> tasks.subList(1, count).forEach(FutureTask::run));
         }
-        takeParts.run();
+        tasks.forEach(FutureTask::run);
         try {
             for (FutureTask<Boolean> task : tasks) {
                 task.get();

@@ -1,6 +1,5 @@
 package granary.protocol.curve;
 
-import java.util.stream.LongStream;
 import static jdk.incubator.vector.VectorOperators.LSHL;
 import static jdk.incubator.vector.VectorOperators.LSHR;
 
@@ -53,12 +52,7 @@ final class Field {
 
     private static final double FIRST_SURPLUS = SURPLUS + (WRAP - 1) * (RAISE >> LIMB_BITS);
 
-    /** Times {@link #WRAP}, this is 1 modulo 2^64. */
-    private static final long UNWRAP = 0x86bca1af286bca1bL;
-
-    /** The columns of a product begin with these. Each wraps round once, which turns it into its offset. */
-    private static final long[] PRODUCT_SEEDS = LongStream.of(offsets(1, 2, 3, 4, 5, 4, 3, 2, 1)).map(offset -> offset * UNWRAP).toArray();
-
+    private static final long[] PRODUCT_OFFSETS = offsets(1, 2, 3, 4, 5, 4, 3, 2, 1);
     private static final long[] SQUARE_OFFSETS = offsets(1, 1, 2, 2, 3, 2, 2, 1, 1);
 
     private Field() {}
@@ -103,11 +97,11 @@ final class Field {
         DoubleVector b2 = DoubleVector.fromArray(SPECIES, b, 2 * LANES);
         DoubleVector b3 = DoubleVector.fromArray(SPECIES, b, 3 * LANES);
         DoubleVector b4 = DoubleVector.fromArray(SPECIES, b, 4 * LANES);
-        LongVector c0 = LongVector.fromArray(BITS, PRODUCT_SEEDS, 0);
-        LongVector c1 = LongVector.fromArray(BITS, PRODUCT_SEEDS, LANES);
-        LongVector c2 = LongVector.fromArray(BITS, PRODUCT_SEEDS, 2 * LANES);
-        LongVector c3 = LongVector.fromArray(BITS, PRODUCT_SEEDS, 3 * LANES);
-        LongVector c4 = LongVector.fromArray(BITS, PRODUCT_SEEDS, 4 * LANES);
+        LongVector c0 = LongVector.zero(BITS);
+        LongVector c1 = c0;
+        LongVector c2 = c0;
+        LongVector c3 = c0;
+        LongVector c4 = c0;
 
         // Horner's rule over the limbs of a. The column that leaves at the top comes back at the bottom.
         // The loop counts by shifting so that the compiler does not unroll it, which would spill the registers.
@@ -132,6 +126,11 @@ final class Field {
                     .add(leaving.add(leaving.lanewise(LSHL, 1)).add(leaving.lanewise(LSHL, 4)));
         }
 
+        c0 = c0.add(LongVector.fromArray(BITS, PRODUCT_OFFSETS, 0));
+        c1 = c1.add(LongVector.fromArray(BITS, PRODUCT_OFFSETS, LANES));
+        c2 = c2.add(LongVector.fromArray(BITS, PRODUCT_OFFSETS, 2 * LANES));
+        c3 = c3.add(LongVector.fromArray(BITS, PRODUCT_OFFSETS, 3 * LANES));
+        c4 = c4.add(LongVector.fromArray(BITS, PRODUCT_OFFSETS, 4 * LANES));
         LongVector carry = c4.lanewise(LSHR, LIMB_BITS);
         carry = carry.add(carry.lanewise(LSHL, 1)).add(carry.lanewise(LSHL, 4));
         c0.and(LIMB_MASK)

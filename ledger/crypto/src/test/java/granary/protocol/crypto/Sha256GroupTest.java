@@ -40,6 +40,22 @@ class Sha256GroupTest {
     }
 
     @Test
+    void inputsThatLieBackToBackAgreeWithTheJdk() {
+        for (int length = 0; length < 300; length++) {
+            int count = random.nextInt(20);
+            var source = new byte[3 + count * length];
+            random.nextBytes(source);
+            var hashes = new byte[1 + count * Hash.BYTES];
+            HashDomain.ENTRY.hashEach(count, source, 3, length, hashes, 1);
+            for (int i = 0; i < count; i++) {
+                MessageDigest jdk = HashDomain.ENTRY.begin();
+                jdk.update(source, 3 + i * length, length);
+                assertThat(Hash.at(hashes, 1 + i * Hash.BYTES)).isEqualTo(Hash.at(jdk.digest(), 0));
+            }
+        }
+    }
+
+    @Test
     void anAbandonedRowLeavesNothingBehind() {
         HashDomain.LEAF.row(64, new byte[64 * Hash.BYTES], 0).add(new byte[9], 0, 9);
 

@@ -1,5 +1,7 @@
 package granary.execution.ledger;
 
+import granary.execution.ledger.history.FlatMerkleTree;
+import granary.protocol.state.PackedEntries;
 import granary.execution.ledger.dedup.IdStatus;
 import granary.execution.ledger.dedup.IdWindow;
 import granary.execution.ledger.history.EntryTree;
@@ -45,6 +47,9 @@ public final class BlockExecution {
     /** How many operations have their accounts fetched from memory together. */
     private static final int GROUP_SIZE = 64;
 
+    /** The rules hand over what they have made once it has so many entries, or half as many results. That takes about 2 ms. */
+    private static final int STRETCH_ENTRIES = 4096;
+
     /** The trees over what the block has made. They do not depend on the register, so they need not wait for the block to be confirmed. */
     record Trees(ResultTree results, EntryTree entries, List<KeyLogGrowth> keyLogs) {}
 
@@ -52,7 +57,7 @@ public final class BlockExecution {
     private final WorkingState state;
     private final IdWindow window;
     private final ClaimRules claims;
-    private final LayoutWriter results;
+    private final int transactions;
     private final Deque<LayoutReader> unread = new ArrayDeque<>();
     private final List<PackedTransactions> batches;
     private @Nullable Trees trees;
@@ -68,8 +73,7 @@ public final class BlockExecution {
         batches.stream()
                 .filter(batch -> batch.count() > 0)
                 .forEach(batch -> unread.add(new LayoutReader(batch.packed().array())));
-        results = new LayoutWriter(
-                batches.stream().mapToInt(PackedTransactions::count).sum() * Result.BYTES);
+        transactions = batches.stream().mapToInt(PackedTransactions::count).sum();
         this.header = header;
         this.batches = batches;
         this.state = state;
@@ -78,18 +82,31 @@ public final class BlockExecution {
         state.begin(header);
     }
 
-    /** Runs the whole block, and builds its trees. The rules run on the calling thread, and a large block's hashing is split. */
+    /** Runs the whole block, and builds its trees. The rules run on the calling thread, and other cores hash behind them if the block is large. */
     public void run(Parallel parallel) {
-        state.expect(PackedTransactions.accountsOf(batches), parallel);
+        long[] accounts = PackedTransactions.accountsOf(batches);
+        state.expect(accounts, parallel);
+        var hasher = new BlockHasher(transactions, accounts.length);
         sweep();
+        var latest = new BlockHasher.Stretch[] {runStretch()};
+        Parallel helpers = parallel.forLeaves(accounts.length);
         while (!unread.isEmpty()) {
-            runGroup();
+            hasher.addBeside(() -> latest[0] = runStretch(), latest[0], helpers);
+            helpers = parallel.forLeaves(Math.max(accounts.length, latest[0].entries().end()));
         }
-        var packed = new PackedResults(header.height(), Bytes.wrap(results.toArray()));
-        trees = new Trees(
-                new ResultTree(packed, parallel),
-                state.endEntries(parallel),
-                claims.close(parallel.forLeaves(packed.count())));
+        trees = end(hasher, latest[0], helpers);
+    }
+
+    private Trees end(BlockHasher hasher, BlockHasher.Stretch last, Parallel helpers) {
+        var keyLogs = new ArrayList<KeyLogGrowth>();
+        hasher.addBeside(() -> keyLogs.addAll(claims.close(helpers)), last, helpers);
+        var packed = new PackedEntries[1];
+        var entryTree = new FlatMerkleTree[1];
+        helpers.all(
+                () -> state.endAccounts(hasher.chains()),
+                () -> packed[0] = state.endEntries(),
+                () -> entryTree[0] = hasher.endEntries());
+        return new Trees(hasher.endResults(header.height()), new EntryTree(packed[0], entryTree[0]), List.copyOf(keyLogs));
     }
 
     /** Whether there is neither a transaction to run nor a hold to expire. */
@@ -123,7 +140,16 @@ public final class BlockExecution {
         return sweepsLeft == 0 ? null : state.firstHoldExpiringBefore(header.timeMillis());
     }
 
-    private void runGroup() {
+    private BlockHasher.Stretch runStretch() {
+        int expected = Math.min(STRETCH_ENTRIES / 2, transactions - position) + GROUP_SIZE;
+        var results = new LayoutWriter(expected * Result.BYTES);
+        while (!unread.isEmpty() && state.entriesInRun() < STRETCH_ENTRIES && results.length() < STRETCH_ENTRIES / 2 * Result.BYTES) {
+            runGroup(results);
+        }
+        return new BlockHasher.Stretch(Bytes.wrap(results.toArray()), state.endRun());
+    }
+
+    private void runGroup(LayoutWriter results) {
         var group = new ArrayList<VerifiedTransaction>(GROUP_SIZE);
         LayoutReader in = unread.element();
         int operations = 0;
@@ -136,7 +162,7 @@ public final class BlockExecution {
         }
         prefetch(group);
         claims.prefetch(group);
-        group.forEach(this::apply);
+        group.forEach(transaction -> apply(transaction, results));
     }
 
     private void prefetch(List<VerifiedTransaction> group) {
@@ -153,7 +179,7 @@ public final class BlockExecution {
     }
 
     /** A late, early or repeated copy of a transaction has no effect and no result. */
-    private void apply(VerifiedTransaction transaction) {
+    private void apply(VerifiedTransaction transaction, LayoutWriter results) {
         TransactionKey key = transaction.key();
         Claim claim = transaction.claim();
         if (!key.id().mayRunAt(header.timeMillis(), state.epoch().timing())

@@ -14,13 +14,13 @@ public final class EntryTree {
     private final FlatMerkleTree tree;
 
     public EntryTree(PackedEntries entries) {
-        this(entries, entries.hashes(), Parallel.SERIAL);
+        this(entries, new FlatMerkleTree.Builder(entries.count()).addHashesUntil(entries.count(), entries.hashes()).build());
     }
 
-    /** Builds the tree from entries that are hashed already. The hashes are copied. */
-    public EntryTree(PackedEntries entries, byte[] hashes, Parallel parallel) {
+    /** The tree must be that of these entries. */
+    public EntryTree(PackedEntries entries, FlatMerkleTree tree) {
         this.entries = entries;
-        tree = FlatMerkleTree.ofHashes(hashes, parallel);
+        this.tree = tree;
     }
 
     public PackedEntries packed() {

@@ -9,56 +9,88 @@ import java.util.Arrays;
 import java.util.List;
 
 /** A Merkle tree of {@link MerkleTree}'s shape with each level in one array, for one block's results or entries. */
-final class FlatMerkleTree {
-
+public final class FlatMerkleTree {
     private static final int PAIR_BYTES = 2 * Hash.BYTES;
-
-    /** Each subtree of this level is hashed as one part, while it is in one core's cache. */
-    private static final int PART_LEVEL = 11;
 
     private final int leaves;
     private final byte[][] levels;
 
-    /** Writes the hashes of the leaves in a range to their places among all the leaves' hashes. */
-    private interface LeafHasher {
-        void hash(int first, int end, byte[] hashes);
-    }
+    /** Takes the leaves a few at a time, and hashes each node as soon as it has both its children. */
+    public static final class Builder {
+        private byte[][] levels = {};
+        private int room;
+        private int leaves;
 
-    private FlatMerkleTree(int leaves, LeafHasher hasher, Parallel parallel) {
-        this.leaves = leaves;
-        int height = leaves <= 1 ? 0 : Integer.SIZE - Integer.numberOfLeadingZeros(leaves - 1);
-        levels = new byte[height + 1][];
-        // Each level has room for whole pairs. What is hashed from a lone node and its blank is then overwritten.
-        Arrays.setAll(levels, level -> new byte[Math.ceilDiv(width(level), 2) * PAIR_BYTES]);
-        parallel.forLeaves(leaves).forEach(width(PART_LEVEL), part -> {
-            int first = part << PART_LEVEL;
-            int end = Math.min(leaves, first + (1 << PART_LEVEL));
-            hasher.hash(first, end, levels[0]);
-            for (int level = 1; level <= Math.min(PART_LEVEL, height); level++) {
-                hashNodes(level, first >> level, ((end - 1) >> level) + 1);
+        public Builder(int expectedLeaves) {
+            resize(expectedLeaves);
+        }
+
+        /** Adds values of one length that lie back to back. */
+        public Builder addValues(byte[] values, int valueBytes) {
+            int count = values.length / valueBytes;
+            HashDomain.LEAF.hashEach(count, values, 0, valueBytes, leavesUntil(leaves + count), leaves * Hash.BYTES);
+            return raise(leaves + count);
+        }
+
+        /** Adds leaves until it has so many. The array has the hashes of all of them, back to back. */
+        public Builder addHashesUntil(int end, byte[] hashes) {
+            int start = leaves * Hash.BYTES;
+            System.arraycopy(hashes, start, leavesUntil(end), start, end * Hash.BYTES - start);
+            return raise(end);
+        }
+
+        public FlatMerkleTree build() {
+            // A tree is kept for a while, and its memory is counted by its leaves.
+            if (room > leaves + leaves / 8) {
+                resize(leaves);
             }
-        });
-        for (int level = PART_LEVEL + 1; level <= height; level++) {
-            hashNodes(level, 0, width(level));
+            int height = heightOf(leaves);
+            for (int level = 1; level <= height; level++) {
+                int last = leaves >> level;
+                if (2 * last + 1 < width(leaves, level - 1)) {
+                    hashNodes(level, last, last + 1);
+                } else if (last < width(leaves, level)) {
+                    // A lone node moves up unchanged.
+                    System.arraycopy(levels[level - 1], last * PAIR_BYTES, levels[level], last * Hash.BYTES, Hash.BYTES);
+                }
+            }
+            return new FlatMerkleTree(leaves, Arrays.copyOf(levels, height + 1));
+        }
+
+        private byte[] leavesUntil(int end) {
+            if (end > room) {
+                resize(end + leaves / 4);
+            }
+            return levels[0];
+        }
+
+        private Builder raise(int end) {
+            for (int level = 1; end >> level > leaves >> level; level++) {
+                hashNodes(level, leaves >> level, end >> level);
+            }
+            leaves = end;
+            return this;
+        }
+
+        private void hashNodes(int level, int first, int end) {
+            HashDomain.INNER_NODE.hashEach(
+                    end - first, levels[level - 1], first * PAIR_BYTES, PAIR_BYTES, levels[level], first * Hash.BYTES);
+        }
+
+        private void resize(int mostLeaves) {
+            byte[][] before = levels;
+            room = mostLeaves;
+            levels = new byte[heightOf(room) + 1][];
+            for (int level = 0; level < levels.length; level++) {
+                int bytes = width(room, level) * Hash.BYTES;
+                levels[level] = level < before.length ? Arrays.copyOf(before[level], bytes) : new byte[bytes];
+            }
         }
     }
 
-    /** Builds the tree over values of one length that lie back to back. */
-    static FlatMerkleTree ofValues(byte[] values, int valueBytes, Parallel parallel) {
-        return new FlatMerkleTree(
-                values.length / valueBytes,
-                (first, end, hashes) -> HashDomain.LEAF.hashEach(
-                        end - first, values, first * valueBytes, valueBytes, hashes, first * Hash.BYTES),
-                parallel);
-    }
-
-    /** Builds the tree over leaves whose hashes lie back to back. They are copied. */
-    static FlatMerkleTree ofHashes(byte[] given, Parallel parallel) {
-        return new FlatMerkleTree(
-                given.length / Hash.BYTES,
-                (first, end, hashes) -> System.arraycopy(
-                        given, first * Hash.BYTES, hashes, first * Hash.BYTES, (end - first) * Hash.BYTES),
-                parallel);
+    private FlatMerkleTree(int leaves, byte[][] levels) {
+        this.leaves = leaves;
+        this.levels = levels;
     }
 
     Hash leaf(int index) {
@@ -108,17 +140,15 @@ final class FlatMerkleTree {
         return Arrays.copyOf(levels[Math.min(level, levels.length - 1)], width(level) * Hash.BYTES);
     }
 
-    private void hashNodes(int level, int first, int end) {
-        int paired = Math.min(end, width(level - 1) / 2);
-        HashDomain.INNER_NODE.hashEach(
-                paired - first, levels[level - 1], first * PAIR_BYTES, PAIR_BYTES, levels[level], first * Hash.BYTES);
-        if (paired < end) {
-            // A lone node moves up unchanged.
-            System.arraycopy(levels[level - 1], paired * PAIR_BYTES, levels[level], paired * Hash.BYTES, Hash.BYTES);
-        }
+    private int width(int level) {
+        return width(leaves, level);
     }
 
-    private int width(int level) {
+    private static int width(int leaves, int level) {
         return ((leaves - 1) >> level) + 1;
+    }
+
+    private static int heightOf(int leaves) {
+        return leaves <= 1 ? 0 : Integer.SIZE - Integer.numberOfLeadingZeros(leaves - 1);
     }
 }

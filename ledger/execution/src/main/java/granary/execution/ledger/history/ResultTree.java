@@ -14,12 +14,13 @@ public final class ResultTree {
     private final FlatMerkleTree tree;
 
     public ResultTree(PackedResults results) {
-        this(results, Parallel.SERIAL);
+        this(results, new FlatMerkleTree.Builder(results.count()).addValues(results.bytes().array(), Result.BYTES).build());
     }
 
-    public ResultTree(PackedResults results, Parallel parallel) {
+    /** The tree must be that of these results. */
+    public ResultTree(PackedResults results, FlatMerkleTree tree) {
         this.results = results;
-        tree = FlatMerkleTree.ofValues(results.bytes().array(), Result.BYTES, parallel);
+        this.tree = tree;
     }
 
     public PackedResults packed() {

@@ -1,5 +1,9 @@
 package granary.execution.ledger.rules;
 
+import java.util.List;
+import java.util.Deque;
+import java.util.ArrayList;
+import java.util.ArrayDeque;
 import granary.execution.ledger.history.EntryTree;
 import granary.protocol.chain.BlockHeader;
 import granary.protocol.codec.Bytes;
@@ -13,30 +17,21 @@ import java.util.Arrays;
 
 /**
  * Accumulates the entries that the running block makes, in the very layout that is hashed. It numbers them for their
- * members at once, and hash-chains them when the block ends, so that many can be hashed at a time.
+ * members at once, and leaves it to {@link EntryChains} to hash many at a time.
  */
 final class EntryLog {
     /** This value replaces an entry's index when the account has had no entry in this block. */
     static final int NONE = -1;
 
-    private static final int FIRST_CAPACITY = 16;
-
-    /** The buffers serve block after block, unless an unusual one made them larger than this. */
-    private static final int MOST_KEPT = 1 << 16;
+    /** The runs' buffers serve block after block, as far as they take no more than this. */
+    private static final int MOST_KEPT_BYTES = (1 << 16) * Entry.MIN_BYTES;
 
     /** For each member, the sequence number of its next entry. */
     private final long[] sequences;
 
-    private ByteBuffer entries = ByteBuffer.allocate(FIRST_CAPACITY * Entry.MAX_BYTES);
-
-    /** For each entry, the index of its account's previous one. */
-    private int[] earlier = new int[FIRST_CAPACITY];
-
-    /** Where each entry starts, and then where the next one will. */
-    private int[] starts = new int[FIRST_CAPACITY + 1];
-
-    private int count;
-
+    private final List<EntryRun> ended = new ArrayList<>();
+    private final Deque<EntryRun> spare = new ArrayDeque<>();
+    private EntryRun run = new EntryRun(0, 0);
     private long height;
     private long timeMillis;
 
@@ -49,36 +44,19 @@ final class EntryLog {
         timeMillis = block.timeMillis();
     }
 
-    /** Makes room for so many entries at once, before the block has made any. */
-    void expect(int most) {
-        if (most > earlier.length) {
-            resize(most);
-        }
-        if (most * Entry.MIN_BYTES > entries.capacity()) {
-            entries = ByteBuffer.allocate(most * Entry.MIN_BYTES * 5 / 4);
-        }
-    }
-
     long nextSequence(int member) {
         return sequences[member];
     }
 
     /** Applies the posting to the account, and adds its entry. */
     void post(WorkingAccount account, Posting posting) {
-        if (count == earlier.length) {
-            // The fullest block has over 200,000 entries, and doubling could leave much of this unused.
-            resize(count + (count < MOST_KEPT ? count : count / 4));
-        }
         byte[] reference = posting.cause().reference().array();
-        if (entries.remaining() < Entry.MIN_BYTES + reference.length) {
-            entries = ByteBuffer.allocate(entries.capacity() + entries.capacity() / 4)
-                    .put(entries.flip());
-        }
-        earlier[count] = account.latestEntry();
-        account.apply(posting, count);
+        run.reserve(Entry.MIN_BYTES + reference.length);
+        run.earlier[run.count] = account.latestEntry();
+        account.apply(posting, run.end());
         int member = account.member();
         TransactionKey key = posting.cause().transaction();
-        ByteBuffer out = entries;
+        ByteBuffer out = run.entries;
         put(out, account.terms().entries())
                 .putLong(account.number())
                 .putShort((short) member)
@@ -92,36 +70,40 @@ final class EntryLog {
                 .putLong(account.held())
                 .put((byte) reference.length)
                 .put(reference);
-        starts[++count] = out.position();
+        run.starts[++run.count] = out.position();
     }
 
     /** Takes back the latest entry, which was of that member. */
     void removeLast(int member) {
         sequences[member]--;
-        entries.position(starts[--count]);
+        run.entries.position(run.starts[--run.count]);
     }
 
-    /** Ends a block, and starts afresh. */
-    EntryTree end(Parallel parallel) {
-        byte[] bytes = Arrays.copyOf(entries.array(), entries.position());
-        int[] bounds = Arrays.copyOf(starts, count + 1);
-        byte[] hashes = EntryChains.hash(bytes, bounds, earlier, parallel);
-        var tree = new EntryTree(new PackedEntries(Bytes.wrap(bytes), bounds), hashes, parallel);
-        entries.clear();
-        count = 0;
-        if (earlier.length > MOST_KEPT) {
-            resize(MOST_KEPT);
-        }
-        if (entries.capacity() > MOST_KEPT * Entry.MIN_BYTES) {
-            entries = ByteBuffer.allocate(MOST_KEPT * Entry.MIN_BYTES);
-        }
-        return tree;
+    int entriesInRun() {
+        return run.count;
     }
 
-    private void resize(int capacity) {
-        starts = Arrays.copyOf(starts, capacity + 1);
+    /** Returns the entries since the last call, and touches them no more. It comes between two transactions. */
+    EntryRun endRun() {
+        EntryRun last = run;
+        ended.add(last);
+        run = spare.isEmpty() ? new EntryRun(last.count, last.entries.position()) : spare.pop();
+        run.restartAt(last.end());
+        return last;
+    }
 
-        earlier = Arrays.copyOf(earlier, capacity);
+    /** Ends a block, whose runs have all been ended and hashed, and starts afresh. */
+    PackedEntries end() {
+        PackedEntries packed = EntryRun.join(ended);
+        spare.push(run);
+        ended.reversed().forEach(spare::push);
+        ended.clear();
+        while (spare.stream().mapToLong(kept -> kept.entries.capacity()).sum() > MOST_KEPT_BYTES) {
+            spare.removeLast();
+        }
+        run = spare.isEmpty() ? new EntryRun(0, 0) : spare.pop();
+        run.restartAt(0);
+        return packed;
     }
 
     private static ByteBuffer put(ByteBuffer out, Hash hash) {

@@ -1,5 +1,6 @@
 package granary.execution.ledger.rules;
 
+import granary.protocol.state.PackedEntries;
 import granary.execution.ledger.history.EntryTree;
 import granary.execution.ledger.register.AccountTails;
 import granary.execution.ledger.register.Register;
@@ -133,7 +134,6 @@ public final class WorkingState {
     /** Looks up the accounts that the block's transfers name, which are given in their order. It comes before any other use of an account. */
     public void expect(long[] numbers, Parallel parallel) {
         accounts = new WorkingAccounts(register, numbers, parallel);
-        entries.expect(numbers.length);
     }
 
     /** Says that the next so many of the expected accounts are about to be used. */
@@ -204,23 +204,35 @@ public final class WorkingState {
         before.restore();
     }
 
-    /** Hashes the block's entries, once it has made them all, and gives each account its new head. The register stays as it is. */
-    public EntryTree endEntries(Parallel parallel) {
-        EntryTree tree = entries.end(parallel);
+    public int entriesInRun() {
+        return entries.entriesInRun();
+    }
+
+    /** Returns the entries that have been made since the last call, for the caller to hash. */
+    public EntryRun endRun() {
+        return entries.endRun();
+    }
+
+    /** Returns the block's entries, once all are hashed. It may run beside {@link #endAccounts}. */
+    public PackedEntries endEntries() {
+        return entries.end();
+    }
+
+    /** Gives each account its new head, once all the block's entries are hashed. The register stays as it is. */
+    public void endAccounts(EntryChains chains) {
         tails = new AccountTails(accounts.size());
         accounts.forEach(account -> {
             if (account.hasNewTerms()) {
-                change(load(new RecordKey.OfAccount(account.number())), recordOf(account, tree));
+                change(load(new RecordKey.OfAccount(account.number())), recordOf(account, chains));
             } else if (account.latestEntry() != EntryLog.NONE) {
-                tails.add(account.slot(), account.balance(), account.held(), tree.hash(account.latestEntry()));
+                tails.add(account.slot(), account.balance(), account.held(), chains.hash(account.latestEntry()));
             }
         });
         tails.sortBySlot();
         accounts = noAccounts();
-        return tree;
     }
 
-    /** Writes the block's changes to the register, after {@link #endEntries}, and returns the step that hashes them. */
+    /** Writes the block's changes to the register, after {@link #endAccounts}, and returns the step that hashes them. */
     public Supplier<RegisterChange> close(Parallel parallel) {
         tickets.dropLapsed(ledgerMillis, key -> change(cellOf(key), null));
         returns.dropSurplus(epoch.capacity(), (key, record) -> change(cellOf(key), record));
@@ -268,9 +280,9 @@ public final class WorkingState {
         return register.write(tails, replaced, removed, added, parallel);
     }
 
-    private static Account recordOf(WorkingAccount account, EntryTree tree) {
+    private static Account recordOf(WorkingAccount account, EntryChains chains) {
         Account terms = account.terms().decode();
-        Hash head = account.latestEntry() == EntryLog.NONE ? terms.entries() : tree.hash(account.latestEntry());
+        Hash head = account.latestEntry() == EntryLog.NONE ? terms.entries() : chains.hash(account.latestEntry());
         return RecordEdits.withAmounts(terms, account.balance(), account.held(), head);
     }
 

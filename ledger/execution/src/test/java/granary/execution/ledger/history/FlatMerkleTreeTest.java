@@ -1,5 +1,6 @@
 package granary.execution.ledger.history;
 
+import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import granary.protocol.crypto.HashDomain;
@@ -20,7 +21,12 @@ class FlatMerkleTreeTest {
                 .toArray()) {
             var values = new byte[size];
             random.nextBytes(values);
-            var flat = FlatMerkleTree.ofValues(values, 1, Parallel.SERIAL);
+            var builder = new FlatMerkleTree.Builder(random.nextInt(2 * size + 1));
+            for (int from = 0, end = 0; from < size; from = end) {
+                end = random.nextInt(from, size + 1);
+                builder.addValues(Arrays.copyOfRange(values, from, end), 1);
+            }
+            FlatMerkleTree flat = builder.build();
             var plain = new MerkleTree(IntStream.range(0, size)
                     .mapToObj(leaf -> HashDomain.LEAF.hash(values, leaf, 1))
                     .toList());
