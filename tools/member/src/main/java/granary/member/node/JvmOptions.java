@@ -53,6 +53,9 @@ public final class JvmOptions {
 
     private static final List<String> VECTOR_FLAGS = List.of(
             "-D" + VectorSupport.LOAD_PROPERTY + "=true",
+            // Only Field uses vectors, at fixed places in arrays of one length. With AVX-512, testing those places took
+            // a seventh of a signature's time. The tests run without this. See journal/executor-stages.md.
+            "-Djdk.incubator.vector.VECTOR_ACCESS_OOB_CHECK=0",
             // Each copy of a vector kernel that is inlined into a caller costs the compiler a tenth of a second.
             "-XX:CompileCommand=quiet",
             "-XX:CompileCommand=dontinline,granary.protocol.curve.Field::*");
