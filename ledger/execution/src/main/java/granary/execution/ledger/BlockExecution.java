@@ -1,11 +1,9 @@
 package granary.execution.ledger;
 
-import granary.execution.ledger.history.FlatMerkleTree;
-import granary.protocol.state.PackedEntries;
 import granary.execution.ledger.dedup.IdStatus;
 import granary.execution.ledger.dedup.IdWindow;
 import granary.execution.ledger.history.EntryTree;
-import granary.execution.ledger.history.PackedResults;
+import granary.execution.ledger.history.FlatMerkleTree;
 import granary.execution.ledger.history.ResultLocation;
 import granary.execution.ledger.history.ResultTree;
 import granary.execution.ledger.keys.ClaimRules;
@@ -24,6 +22,7 @@ import granary.protocol.keys.Claim;
 import granary.protocol.port.Parallel;
 import granary.protocol.register.Hold;
 import granary.protocol.state.Outcome;
+import granary.protocol.state.PackedEntries;
 import granary.protocol.state.Result;
 import granary.protocol.transaction.Operation.Transfer;
 import granary.protocol.transaction.Origins;
@@ -92,7 +91,8 @@ public final class BlockExecution {
         Parallel helpers = parallel.forLeaves(accounts.length);
         while (!unread.isEmpty()) {
             hasher.addBeside(() -> latest[0] = runStretch(), latest[0], helpers);
-            helpers = parallel.forLeaves(Math.max(accounts.length, latest[0].entries().end()));
+            helpers = parallel.forLeaves(
+                    Math.max(accounts.length, latest[0].entries().end()));
         }
         trees = end(hasher, latest[0], helpers);
     }
@@ -106,7 +106,8 @@ public final class BlockExecution {
                 () -> state.endAccounts(hasher.chains()),
                 () -> packed[0] = state.endEntries(),
                 () -> entryTree[0] = hasher.endEntries());
-        return new Trees(hasher.endResults(header.height()), new EntryTree(packed[0], entryTree[0]), List.copyOf(keyLogs));
+        return new Trees(
+                hasher.endResults(header.height()), new EntryTree(packed[0], entryTree[0]), List.copyOf(keyLogs));
     }
 
     /** Whether there is neither a transaction to run nor a hold to expire. */
@@ -143,7 +144,9 @@ public final class BlockExecution {
     private BlockHasher.Stretch runStretch() {
         int expected = Math.min(STRETCH_ENTRIES / 2, transactions - position) + GROUP_SIZE;
         var results = new LayoutWriter(expected * Result.BYTES);
-        while (!unread.isEmpty() && state.entriesInRun() < STRETCH_ENTRIES && results.length() < STRETCH_ENTRIES / 2 * Result.BYTES) {
+        while (!unread.isEmpty()
+                && state.entriesInRun() < STRETCH_ENTRIES
+                && results.length() < STRETCH_ENTRIES / 2 * Result.BYTES) {
             runGroup(results);
         }
         return new BlockHasher.Stretch(Bytes.wrap(results.toArray()), state.endRun());

@@ -43,6 +43,16 @@ public final class Writes {
         return this;
     }
 
+    /** Returns the length of all the keys and values that are put. */
+    public long putBytes() {
+        long bytes = 0;
+        for (Change change : changes) {
+            bytes +=
+                    change instanceof Put put ? put.key().length() + put.value().length() : 0;
+        }
+        return bytes;
+    }
+
     public List<Change> changes() {
         return Collections.unmodifiableList(changes);
     }

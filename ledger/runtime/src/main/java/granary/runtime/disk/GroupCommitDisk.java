@@ -145,11 +145,7 @@ public final class GroupCommitDisk implements Disk, AutoCloseable {
         while (bytes < MAX_GROUP_BYTES && !queue.isEmpty()) {
             Request request = queue.remove();
             group.add(request);
-            for (Writes.Change change : request.writes().changes()) {
-                bytes += change instanceof Writes.Put put
-                        ? put.key().length() + put.value().length()
-                        : 0;
-            }
+            bytes += request.writes().putBytes();
         }
         if (bytes > 0) {
             monitor.count("disk.written_bytes", bytes);
@@ -160,7 +156,12 @@ public final class GroupCommitDisk implements Disk, AutoCloseable {
     private void commit(List<Request> group) {
         boolean sync = group.stream().anyMatch(Request::sync);
         long startNanos = System.nanoTime();
-        timer.time(() -> store.apply(group.stream().map(Request::writes).toList(), sync));
+        // A request without changes only waits for those before it.
+        if (sync
+                || group.stream()
+                        .anyMatch(request -> !request.writes().changes().isEmpty())) {
+            timer.time(() -> store.apply(group.stream().map(Request::writes).toList(), sync));
+        }
         group.forEach(request -> callbacks.execute(request.callback()));
         if (sync) {
             monitor.count("disk.syncs", 1);

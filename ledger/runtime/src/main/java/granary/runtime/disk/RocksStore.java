@@ -34,6 +34,9 @@ final class RocksStore implements BlockingStore {
     /** The lowest key of the second column family. */
     private static final byte[] SHORT_LIVED = {(byte) Writes.SHORT_LIVED};
 
+    /** What a batch spends on a change beside its key and value. */
+    private static final int CHANGE_BYTES = 16;
+
     static {
         RocksLibrary.load();
     }
@@ -188,7 +191,12 @@ final class RocksStore implements BlockingStore {
     @Override
     public void apply(List<Writes> group, boolean sync) {
         whileOpen(() -> {
-            try (var batch = new WriteBatch()) {
+            // A batch that grows copies itself to fresh memory each time.
+            long bytes = group.stream()
+                    .mapToLong(writes ->
+                            writes.putBytes() + CHANGE_BYTES * (writes.changes().size() + 8L))
+                    .sum();
+            try (var batch = new WriteBatch((int) Math.min(bytes, Integer.MAX_VALUE))) {
                 boolean changesShortLived = false;
                 for (Writes writes : group) {
                     for (Writes.Change change : writes.changes()) {

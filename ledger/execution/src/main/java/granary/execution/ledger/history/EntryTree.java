@@ -3,7 +3,6 @@ package granary.execution.ledger.history;
 import granary.protocol.codec.LayoutReader;
 import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.MerklePath;
-import granary.protocol.port.Parallel;
 import granary.protocol.state.PackedEntries;
 import java.util.List;
 import java.util.Objects;
@@ -14,7 +13,11 @@ public final class EntryTree {
     private final FlatMerkleTree tree;
 
     public EntryTree(PackedEntries entries) {
-        this(entries, new FlatMerkleTree.Builder(entries.count()).addHashesUntil(entries.count(), entries.hashes()).build());
+        this(
+                entries,
+                new FlatMerkleTree.Builder(entries.count())
+                        .addHashesUntil(entries.count(), entries.hashes())
+                        .build());
     }
 
     /** The tree must be that of these entries. */

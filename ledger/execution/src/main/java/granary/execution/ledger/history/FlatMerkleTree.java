@@ -3,7 +3,6 @@ package granary.execution.ledger.history;
 import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.HashDomain;
 import granary.protocol.crypto.MerklePath;
-import granary.protocol.port.Parallel;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -51,7 +50,8 @@ public final class FlatMerkleTree {
                     hashNodes(level, last, last + 1);
                 } else if (last < width(leaves, level)) {
                     // A lone node moves up unchanged.
-                    System.arraycopy(levels[level - 1], last * PAIR_BYTES, levels[level], last * Hash.BYTES, Hash.BYTES);
+                    System.arraycopy(
+                            levels[level - 1], last * PAIR_BYTES, levels[level], last * Hash.BYTES, Hash.BYTES);
                 }
             }
             return new FlatMerkleTree(leaves, Arrays.copyOf(levels, height + 1));

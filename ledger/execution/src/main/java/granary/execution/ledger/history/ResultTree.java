@@ -2,7 +2,6 @@ package granary.execution.ledger.history;
 
 import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.MerklePath;
-import granary.protocol.port.Parallel;
 import granary.protocol.state.ProvenResult;
 import granary.protocol.state.Result;
 import java.util.ArrayList;
@@ -14,7 +13,11 @@ public final class ResultTree {
     private final FlatMerkleTree tree;
 
     public ResultTree(PackedResults results) {
-        this(results, new FlatMerkleTree.Builder(results.count()).addValues(results.bytes().array(), Result.BYTES).build());
+        this(
+                results,
+                new FlatMerkleTree.Builder(results.count())
+                        .addValues(results.bytes().array(), Result.BYTES)
+                        .build());
     }
 
     /** The tree must be that of these results. */

@@ -1,10 +1,5 @@
 package granary.execution.ledger.keys;
 
-import granary.protocol.keys.KeyLog;
-import org.jspecify.annotations.Nullable;
-import java.util.stream.Stream;
-import java.util.Objects;
-import java.util.Arrays;
 import granary.execution.ledger.rules.VerifiedTransaction;
 import granary.execution.ledger.rules.WorkingState;
 import granary.protocol.chain.BlockHeader;
@@ -13,6 +8,7 @@ import granary.protocol.codec.LayoutWriter;
 import granary.protocol.crypto.MerkleFrontier;
 import granary.protocol.genesis.Epoch;
 import granary.protocol.keys.Claim;
+import granary.protocol.keys.KeyLog;
 import granary.protocol.keys.PaymentKey;
 import granary.protocol.keys.log.KeyUse;
 import granary.protocol.keys.log.PackedUses;
@@ -22,9 +18,10 @@ import granary.protocol.register.RecordKey;
 import granary.protocol.state.Outcome;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.SortedMap;
-import java.util.TreeMap;
+import java.util.Objects;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Applies the claims of one block, and collects what they append to the key logs. */
 public final class ClaimRules {
@@ -103,7 +100,8 @@ public final class ClaimRules {
 
     /** Ends the block, and files the new head of each log that has grown. */
     public List<KeyLogGrowth> close(Parallel parallel) {
-        List<Appended> appended = Stream.of(appendedByLog).filter(Objects::nonNull).toList();
+        List<Appended> appended =
+                Stream.of(appendedByLog).filter(Objects::nonNull).toList();
         var grown = new KeyLogGrowth[appended.size()];
         parallel.forEach(grown.length, log -> grown[log] = appended.get(log).hash());
         for (KeyLogGrowth growth : grown) {

@@ -15,6 +15,9 @@ final class SplitWrites {
     /** There are more ranges than cores, so that a core which starts late holds up little. */
     private static final int MOST_RANGES = 16;
 
+    /** With its path, a changed leaf costs at least so many times as much as a leaf of a block's own trees. */
+    private static final int LEAF_COST = 2;
+
     /** Buffers that an unusual block has made larger than this are not kept for the next. */
     private static final int MOST_KEPT_BYTES = 24 << 20;
 
@@ -37,7 +40,7 @@ final class SplitWrites {
     /** Begins a block's writes with its tails. They change no leaf's length, so no range disturbs another. */
     void begin(AccountTails tails, Parallel parallel) {
         tails.sortBySlot();
-        ranges = parallel.partsFor(tails.count(), MOST_RANGES);
+        ranges = parallel.partsFor(LEAF_COST * tails.count(), MOST_RANGES);
         for (int range = 1; range < ranges; range++) {
             starts[range] = tails.slot(tails.count() / ranges * range) & -LeafRange.PAGE_SIZE;
         }

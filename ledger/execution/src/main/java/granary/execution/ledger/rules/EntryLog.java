@@ -1,19 +1,15 @@
 package granary.execution.ledger.rules;
 
-import java.util.List;
-import java.util.Deque;
-import java.util.ArrayList;
-import java.util.ArrayDeque;
-import granary.execution.ledger.history.EntryTree;
 import granary.protocol.chain.BlockHeader;
-import granary.protocol.codec.Bytes;
 import granary.protocol.crypto.Hash;
-import granary.protocol.port.Parallel;
 import granary.protocol.state.Entry;
 import granary.protocol.state.PackedEntries;
 import granary.protocol.transaction.TransactionKey;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
 
 /**
  * Accumulates the entries that the running block makes, in the very layout that is hashed. It numbers them for their

@@ -1,11 +1,11 @@
 package granary.execution.ledger.rules;
 
 import granary.protocol.codec.Bytes;
+import granary.protocol.state.Entry;
+import granary.protocol.state.PackedEntries;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
-import granary.protocol.state.Entry;
-import granary.protocol.state.PackedEntries;
 
 /** Consecutive entries of the running block, in buffers of their own, so that one core can hash them while another makes more. */
 public final class EntryRun {
@@ -39,7 +39,8 @@ public final class EntryRun {
             starts = Arrays.copyOf(starts, earlier.length + 1);
         }
         if (entries.remaining() < bytes) {
-            entries = ByteBuffer.allocate(entries.capacity() + entries.capacity() / 4 + Entry.MAX_BYTES).put(entries.flip());
+            entries = ByteBuffer.allocate(entries.capacity() + entries.capacity() / 4 + Entry.MAX_BYTES)
+                    .put(entries.flip());
         }
     }
 
@@ -51,7 +52,8 @@ public final class EntryRun {
 
     /** Copies all the runs of a block into one array. */
     static PackedEntries join(List<EntryRun> runs) {
-        var bytes = ByteBuffer.allocate(runs.stream().mapToInt(run -> run.entries.position()).sum());
+        var bytes = ByteBuffer.allocate(
+                runs.stream().mapToInt(run -> run.entries.position()).sum());
         var starts = new int[runs.getLast().end() + 1];
         for (EntryRun run : runs) {
             for (int entry = 1; entry <= run.count; entry++) {

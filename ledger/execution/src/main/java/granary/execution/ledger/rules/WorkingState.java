@@ -1,7 +1,5 @@
 package granary.execution.ledger.rules;
 
-import granary.protocol.state.PackedEntries;
-import granary.execution.ledger.history.EntryTree;
 import granary.execution.ledger.register.AccountTails;
 import granary.execution.ledger.register.Register;
 import granary.execution.ledger.register.RegisterChange;
@@ -20,6 +18,7 @@ import granary.protocol.register.RegisterLeaf;
 import granary.protocol.register.RegisterRecord;
 import granary.protocol.register.ReturnedPayment;
 import granary.protocol.register.TicketUse;
+import granary.protocol.state.PackedEntries;
 import granary.protocol.transaction.HoldId;
 import java.util.ArrayList;
 import java.util.List;

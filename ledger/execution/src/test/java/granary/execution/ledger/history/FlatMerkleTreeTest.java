@@ -1,11 +1,10 @@
 package granary.execution.ledger.history;
 
-import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import granary.protocol.crypto.HashDomain;
 import granary.protocol.crypto.MerkleTree;
-import granary.protocol.port.Parallel;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
