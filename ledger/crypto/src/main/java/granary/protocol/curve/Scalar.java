@@ -24,8 +24,8 @@ final class Scalar {
             limbs[2 * pair] = word & LIMB_MASK;
             limbs[2 * pair + 1] = word >>> LIMB_BITS & LIMB_MASK;
         }
-        long rest = LittleEndian.wordAt(bytes, offset + length - Long.BYTES)
-                >>> (Long.BYTES - length + pairs * PAIR_BYTES) * Byte.SIZE;
+        int readBytes = Long.BYTES - length + pairs * PAIR_BYTES;
+        long rest = LittleEndian.wordAt(bytes, offset + length - Long.BYTES) >>> (readBytes * Byte.SIZE);
         limbs[2 * pairs] = rest & LIMB_MASK;
         limbs[2 * pairs + 1] = rest >>> LIMB_BITS;
         return limbs;
