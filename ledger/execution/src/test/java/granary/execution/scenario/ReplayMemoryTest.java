@@ -60,7 +60,7 @@ class ReplayMemoryTest {
 
     private void assertFewBatchesAreRememberedBy(String queue) {
         int remembered = assertThat(first.machine(ExecutionNode.class))
-                .extracting(queue + ".batches.prefetch.ordered", MAP)
+                .extracting("parts." + queue + ".batches.prefetch.ordered", MAP)
                 .actual()
                 .size();
         assertThat(remembered)
