@@ -97,6 +97,9 @@ record NodeRouter(
     private void onPieces(Peer holder, StorageMessage.PiecesAnswer pieces) {
         supply.receive(holder, pieces);
         repair.receive(holder, pieces);
+        if (pieces instanceof StorageMessage.ShardPart part) {
+            chain.receive(holder, part);
+        }
     }
 
     private void sendSeal(Peer holder) {

@@ -18,7 +18,6 @@ import granary.protocol.message.NodeStatus;
 import granary.protocol.message.OperatorMessage.EvidenceRequest;
 import granary.protocol.message.StorageMessage;
 import granary.protocol.message.StorageMessage.PieceRequest;
-import granary.protocol.message.StorageMessage.Pieces;
 import granary.protocol.message.StorageMessage.PiecesAnswer;
 import granary.protocol.message.StorageMessage.Repairing;
 import granary.protocol.message.StorageMessage.Sealed;
@@ -170,7 +169,7 @@ public final class StorageNode implements NodeMachine {
         repairRate.enter(identity);
         repairer.enter(identity);
         volumeRepairer.enter(identity);
-        packer.enter(identity.epoch());
+        packer.enter(identity.verifier());
         if (identity.isSeated()) {
             var next = new EpochIntake(identity, host, pieceStore, cache, missed, readiness);
             withIntake(next::keepSuspensionsOf);
@@ -187,9 +186,10 @@ public final class StorageNode implements NodeMachine {
         switch (message) {
             case PieceRequest request -> server.onRequest(sender, request);
             case StorageMessage.StripeRequest request -> server.onRequest(sender, request);
+            case StorageMessage.ShardRequest request -> server.onRequest(sender, request);
             case EvidenceRequest request when sender instanceof ClientId client -> evidence.onRequest(client, request);
             case Repairing _ when sender instanceof Guest newcomer -> repairRate.onRepairing(newcomer.seat());
-            case Pieces pieces when Guest.isLeaver(sender, Layer.STORAGE) -> onPieces(sender, pieces);
+            case PiecesAnswer pieces when Guest.isLeaver(sender, Layer.STORAGE) -> onPieces(sender, pieces);
             default -> {
                 if (sender instanceof NodeId node && !hasLeft) {
                     receiveFromNode(node, message);
@@ -264,6 +264,10 @@ public final class StorageNode implements NodeMachine {
     private void onPieces(Peer sender, PiecesAnswer pieces) {
         repairer.onPieces(sender, pieces);
         volumeRepairer.onPieces(sender, pieces);
+        packer.receive(sender, pieces);
+        if (pieces instanceof StorageMessage.ShardPart part) {
+            retention.onShard(sender, part);
+        }
     }
 
     private void receiveFromNode(NodeId sender, Message message) {

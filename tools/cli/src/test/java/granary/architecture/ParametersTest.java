@@ -19,7 +19,7 @@ class ParametersTest {
             new ParameterTable("Ordering", "ordering", ".*"),
             new ParameterTable("Execution", "execution", "(?!\\.ledger|\\.index\\.store).*"),
             new ParameterTable("The client", "client", "(\\.(peer|submit|outcome|read))?"),
-            new ParameterTable("Dispersing and following", "protocol", "\\.(dispersal|follow.*)"),
+            new ParameterTable("Dispersing and following", "protocol", "\\.(dispersal|follow.*|stripe)"),
             new ParameterTable("Membership", "protocol", "\\.membership"));
 
     @Test

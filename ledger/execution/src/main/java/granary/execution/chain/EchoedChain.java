@@ -6,6 +6,7 @@ import granary.protocol.chain.BlockHeader;
 import granary.protocol.chain.ChainSegment;
 import granary.protocol.crypto.Hash;
 import granary.protocol.evidence.store.EvidenceStore;
+import granary.protocol.follow.BlockDescent;
 import granary.protocol.follow.ChainFollower;
 import granary.protocol.genesis.Committee;
 import granary.protocol.genesis.Epoch;
@@ -14,6 +15,7 @@ import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
 import granary.protocol.message.ChainMessage;
+import granary.protocol.message.StorageMessage;
 import granary.protocol.port.Disk;
 import granary.protocol.port.Host;
 import granary.protocol.port.HostScope;
@@ -64,6 +66,7 @@ public final class EchoedChain {
     private final Listener listener;
     private final BlockLog log;
     private final ChainFollower follower;
+    private final BlockDescent prunedBlocks;
     private final EchoTally tally;
     private final OwnLag lag;
     private final TimeCheck timeCheck;
@@ -120,6 +123,7 @@ public final class EchoedChain {
         log = new BlockLog(epoch, host, disk, checkpoint, this::onSynced);
         follower = new ChainFollower(identity.verifier(), host, ChainFollower.Pace.LIVE, log.top(), this::onFinalized);
         follower.ifForked(this::onRival);
+        prunedBlocks = follower.readPacks(identity.verifier());
         tally = new EchoTally(peers);
         lag = new OwnLag(log, tally);
         follower.paceWhile(() -> lag.isFar(executors, listener.height()));
@@ -269,16 +273,21 @@ public final class EchoedChain {
             tipFinalization.receive(sender, segment.finalization());
         } else if (!(sender instanceof NodeId node) || node.layer() == Layer.STORAGE) {
             host.monitor().unexpected(sender);
-        } else if (message instanceof ChainMessage.Ancestors(ChainSegment segment)) {
-            backfill.receive(node, segment);
-            tipFinalization.receive(node, segment.finalization());
-            forks.receive(node, segment);
+        } else if (message instanceof ChainMessage.Ancestors answer) {
+            backfill.receive(node, answer.segment());
+            tipFinalization.receive(node, answer.segment().finalization());
+            forks.receive(node, answer.segment());
+            prunedBlocks.receive(node, answer);
         } else {
             if (message instanceof ChainMessage.Tip tip) {
                 forks.onTip(node, tip);
             }
             follower.receive(node, message);
         }
+    }
+
+    public void receive(Peer holder, StorageMessage.ShardPart part) {
+        prunedBlocks.receive(holder, part);
     }
 
     public void connected(Peer peer) {

@@ -2,6 +2,7 @@ package granary.execution.supply;
 
 import granary.execution.ledger.PackedTransactions;
 import granary.protocol.certificate.CertifiedBatch;
+import granary.protocol.chain.BlockHeader;
 import granary.protocol.crypto.Hash;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +31,9 @@ final class BatchDelivery {
     Long queuedMillis;
 
     long orderedMillis;
-    long blockMillis;
+    /** This is null until that block has come. */
+    @Nullable
+    BlockHeader block;
 
     /** Whether {@link EarlyFetcher} has begun to fetch the batch, and has not got it. */
     boolean lacksPieces;

@@ -1,5 +1,7 @@
 package granary.execution.supply;
 
+import static java.util.Objects.requireNonNull;
+
 import granary.execution.ledger.PackedTransactions;
 import granary.execution.supply.BatchChecker.Checked;
 import granary.execution.supply.BatchChecker.Misforwarded;
@@ -81,6 +83,8 @@ final class BatchFetcher implements EarlyFetcher.Owner {
         epoch = verifier.epoch();
         fetcher = priority == Priority.LIVE ? new PieceFetcher(verifier, host) : PieceFetcher.forRepair(verifier, host);
         backlog = priority == Priority.LIVE ? PieceFetcher.forBacklog(verifier, host) : fetcher;
+        fetchers()
+                .forEach(each -> each.readPacks(batch -> awaited.containsKey(batch) ? awaited.get(batch).block : null));
         forwarded =
                 new ForwardedPieces(verifier.batches().code(), epoch.storage().faults(), epoch.capacity());
         lateForwarders = new LateForwarders(host.clock());
@@ -132,9 +136,8 @@ final class BatchFetcher implements EarlyFetcher.Owner {
     List<BatchDelivery> deliver(BlockHeader block, List<CertifiedBatch> batches) {
         earlyFetcher.onOrdered();
         var unseen = new ArrayList<CertifiedBatch>();
-        List<BatchDelivery> deliveries = batches.stream()
-                .map(batch -> deliver(batch, block.timeMillis(), unseen))
-                .toList();
+        List<BatchDelivery> deliveries =
+                batches.stream().map(batch -> deliver(batch, block, unseen)).toList();
         if (hasBacklog()) {
             backlog.fetchAll(unseen, fetched -> fetched.forEach(this::onFetched));
         } else {
@@ -189,7 +192,10 @@ final class BatchFetcher implements EarlyFetcher.Owner {
 
     private boolean hasBacklog() {
         return !awaited.isEmpty()
-                && host.clock().wallMillis() - awaited.values().iterator().next().blockMillis > MISSED_MILLIS;
+                && host.clock().wallMillis()
+                                - requireNonNull(awaited.values().iterator().next().block)
+                                        .timeMillis()
+                        > MISSED_MILLIS;
     }
 
     private Stream<PieceFetcher> fetchers() {
@@ -223,7 +229,7 @@ final class BatchFetcher implements EarlyFetcher.Owner {
     }
 
     /** A batch of which no piece is at hand is only added to {@code unseen}. Holders of version 2 serve no executor in bulk. */
-    private BatchDelivery deliver(CertifiedBatch certified, long blockMillis, List<CertifiedBatch> unseen) {
+    private BatchDelivery deliver(CertifiedBatch certified, BlockHeader block, List<CertifiedBatch> unseen) {
         Hash batch = certified.id();
         BatchDelivery shared = awaited.get(batch);
         if (shared != null) {
@@ -233,7 +239,7 @@ final class BatchFetcher implements EarlyFetcher.Owner {
         BatchDelivery early = prefetch.claim(batch, certified.header());
         BatchDelivery delivery = early == null ? new BatchDelivery(batch) : early;
         delivery.certified = certified;
-        delivery.blockMillis = blockMillis;
+        delivery.block = block;
         checker.onOrdered(delivery);
         if (delivery.transactions == null) {
             delivery.orderedMillis = host.clock().steadyMillis();

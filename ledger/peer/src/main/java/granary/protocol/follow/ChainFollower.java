@@ -78,6 +78,11 @@ public final class ChainFollower {
     private final SilenceTimer silence;
     private BlockHeader head;
 
+    /** This is null unless the caller reads pruned blocks. */
+    private @Nullable BlockAscent pruned;
+
+    private boolean isInPacks;
+
     /** This is null unless the caller has asked to change chains. */
     private @Nullable Runnable replaced;
 
@@ -125,6 +130,7 @@ public final class ChainFollower {
         sources.changeTo(verifier.epoch().committee(sources.layer()));
         checker.enter(verifier);
         tipQuery.enter(verifier);
+        withPruned(ascent -> ascent.enter(verifier));
         if (started) {
             tipQuery.askUntilQuorumAnswers();
             begin();
@@ -146,6 +152,15 @@ public final class ChainFollower {
      */
     public void ifForked(Consumer<ChainSegment> rival) {
         forked = rival;
+    }
+
+    /**
+     * Reads the blocks that the orderers have pruned from the holders' packs. The caller passes {@link ChainMessage.Ancestors} and shards to what
+     * this returns, and reports new links to it.
+     */
+    public BlockDescent readPacks(Verifier verifier) {
+        pruned = new BlockAscent(verifier, host, this::head, tipQuery::proven, this::deliverFromPacks);
+        return pruned.descent();
     }
 
     /** While the caller is far behind, the sources are asked {@linkplain BlockRequestPacer one at a time}. */
@@ -192,6 +207,7 @@ public final class ChainFollower {
     public void hold() {
         held = true;
         checker.hold();
+        withPruned(BlockAscent::stop);
         silence.stop();
     }
 
@@ -200,6 +216,7 @@ public final class ChainFollower {
             held = false;
             checker.checkNext();
             ask(BUSY_SILENCE_MILLIS);
+            goOnInPacks();
         }
     }
 
@@ -257,6 +274,8 @@ public final class ChainFollower {
 
     private void moveTo(BlockHeader finalized) {
         head = finalized;
+        isInPacks = false;
+        withPruned(BlockAscent::stop);
         tipQuery.raiseTo(head);
         checker.onHeadMoved();
     }
@@ -312,6 +331,28 @@ public final class ChainFollower {
     private void onSilence() {
         if (!checker.isChecking()) {
             sources.widen();
+            withPruned(BlockAscent::fetchNext);
+        }
+    }
+
+    /** The orderers are asked too, and take over where they have the blocks. */
+    private void deliverFromPacks(Verified<ChainSegment> verified) {
+        moveTo(verified.value().last());
+        isInPacks = true;
+        ask(BUSY_SILENCE_MILLIS);
+        next.accept(verified);
+        goOnInPacks();
+    }
+
+    private void goOnInPacks() {
+        if (isInPacks && !held) {
+            withPruned(BlockAscent::fetchNext);
+        }
+    }
+
+    private void withPruned(Consumer<BlockAscent> action) {
+        if (pruned != null) {
+            action.accept(pruned);
         }
     }
 

@@ -14,6 +14,8 @@ import granary.protocol.verify.Rejected;
 import granary.protocol.verify.Verified;
 import granary.protocol.verify.Verifier;
 import java.util.BitSet;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Asks the orderers for the tip of the finalized chain. A Byzantine orderer can only understate it, since a tip counts
@@ -40,6 +42,10 @@ final class ChainTipQuery {
     private Clock.Timer retry = Clock.Timer.NONE;
     private long nonce;
     private BlockHeader tip;
+
+    /** The latest tip that has come with its finalization. */
+    private @Nullable Tip proven;
+
     private long heightAtStart = Long.MAX_VALUE;
     private long highestView;
     private long viewAtStart = Long.MAX_VALUE;
@@ -55,6 +61,11 @@ final class ChainTipQuery {
 
     BlockHeader tip() {
         return tip;
+    }
+
+    Optional<Tip> proven() {
+        return Optional.ofNullable(proven)
+                .filter(known -> known.header().epoch() == verifier.epoch().number());
     }
 
     boolean isReachedAt(long height) {
@@ -131,6 +142,9 @@ final class ChainTipQuery {
             switch (verdict) {
                 case Rejected<BlockHeader>(Fault fault) -> host.monitor().blame(orderer, fault);
                 case Verified<BlockHeader> header -> {
+                    if (isLater(header.value())) {
+                        proven = answer;
+                    }
                     raiseTo(header.value());
                     checkLatest(orderer, answer);
                     rose.run();

@@ -62,9 +62,7 @@ public final class FinalAnchors {
 
     /** Returns the lowest anchor, from which the walk goes on, unless there is none or it is the wanted block. */
     public Optional<BlockHeader> walkFrom() {
-        return Optional.ofNullable(byHeight.firstEntry())
-                .map(Map.Entry::getValue)
-                .filter(lowest -> lowest.height() > wantedHeight);
+        return lowest().filter(lowest -> lowest.height() > wantedHeight);
     }
 
     public HeadersRequest requestBelow(BlockHeader anchor) {
@@ -78,12 +76,16 @@ public final class FinalAnchors {
                 .filter(anchor -> anchor.height() >= segment.blocks().getFirst().height());
     }
 
+    Optional<BlockHeader> lowest() {
+        return Optional.ofNullable(byHeight.firstEntry()).map(Map.Entry::getValue);
+    }
+
     int size() {
         return byHeight.size();
     }
 
     /** The lowest anchor always stays, until a lower one comes. Only then is it judged by its spacing. */
-    private void lowerTo(BlockHeader header) {
+    void lowerTo(BlockHeader header) {
         if (header.height() < wantedHeight || byHeight.floorKey(header.height()) != null) {
             return;
         }

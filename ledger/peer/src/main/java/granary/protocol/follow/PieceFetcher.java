@@ -3,11 +3,13 @@ package granary.protocol.follow;
 import granary.protocol.batch.BatchCode;
 import granary.protocol.batch.Piece;
 import granary.protocol.certificate.CertifiedBatch;
+import granary.protocol.chain.BlockHeader;
 import granary.protocol.crypto.Hash;
 import granary.protocol.genesis.Committee;
 import granary.protocol.genesis.Guest;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
+import granary.protocol.message.StorageMessage;
 import granary.protocol.message.StorageMessage.Pieces;
 import granary.protocol.message.StorageMessage.PiecesAnswer;
 import granary.protocol.message.StorageMessage.StripePieces;
@@ -19,6 +21,7 @@ import granary.protocol.request.Priority;
 import granary.protocol.request.Request;
 import granary.protocol.request.RequestPolicy;
 import granary.protocol.request.Requester;
+import granary.protocol.stripe.PackedBatches;
 import granary.protocol.verify.Fault;
 import granary.protocol.verify.FetchedBatch;
 import granary.protocol.verify.Verified;
@@ -35,6 +38,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Fetches just enough pieces of a certified batch from the storage nodes to decode it. It never gives up, because the
@@ -74,6 +79,9 @@ public final class PieceFetcher {
     /** One request for many pieces asks each storage node for about so many bytes. */
     private static final int BULK_ANSWER_BYTES = 64 << 10;
 
+    /** In a ledger that prunes, a batch whose pieces have not come after so many timeouts is also looked for in the packs. */
+    private static final int TIMEOUTS_BEFORE_PACKS = 3;
+
     /** About what a piece's Merkle path adds to it. */
     public static final int PATH_BYTES = 200;
 
@@ -84,6 +92,8 @@ public final class PieceFetcher {
     private final Requester requester;
     private final Map<Hash, Fetch> fetches = new HashMap<>();
     private final Map<Long, BulkFetch> bulks = new HashMap<>();
+    private @Nullable PackedBatches packed;
+    private Function<Hash, @Nullable BlockHeader> orderedIn = _ -> null;
     private long epoch;
 
     /** Creates a fetcher for batches that a transfer or a person is waiting for. */
@@ -123,15 +133,26 @@ public final class PieceFetcher {
                 verifier, host, policy(Priority.LIVE, MISSED_TIMEOUT_MILLIS).silentAtMost(SILENCE_MILLIS));
     }
 
+    /**
+     * Lets this fetcher read batches whose paths the holders have pruned. The function gives the final block that orders a batch which is
+     * being fetched. Call this before {@link #enter}.
+     */
+    public void readPacks(Function<Hash, @Nullable BlockHeader> blockOf) {
+        packed = new PackedBatches(verifier, host);
+        orderedIn = blockOf;
+    }
+
     /** Open fetches go on. A seat that has changed hands is suspect only until it serves. */
     public void enter(Verifier next) {
         epoch = next.epoch().number();
         requester.enterEpoch(storage.size());
+        withPacks(packs -> packs.enter(next.epoch()));
     }
 
     /** Repeats the requests that were lost with the link. */
     public void connected(Peer peer) {
         requester.connected(peer);
+        withPacks(packs -> packs.connected(peer));
     }
 
     /** The caller has checked the certificate, and bounds how many fetches it has open. A second fetch replaces the first. */
@@ -170,7 +191,9 @@ public final class PieceFetcher {
                 batch -> fetchSingly(batch, Collections.emptySortedMap(), one -> some.accept(List.of(one)));
         boolean hasLeavers = !batches.isEmpty() && storage.nodes().stream().anyMatch(this::hasLeaver);
         for (List<CertifiedBatch> run : runsOf(batches)) {
-            if (run.size() == 1 || (hasLeavers && run.stream().anyMatch(this::isOfEarlierEpoch))) {
+            if (run.size() == 1
+                    || isLikelyPacked(run.getFirst().id())
+                    || (hasLeavers && run.stream().anyMatch(this::isOfEarlierEpoch))) {
                 run.stream().map(this::wanted).forEach(singly);
             } else {
                 fetchInBulk(run, leastTimeoutMillis, some, left -> left.forEach(singly));
@@ -203,6 +226,7 @@ public final class PieceFetcher {
         Fetch fetch = fetches.remove(batch);
         if (fetch != null) {
             fetch.open.cancel();
+            withPacks(packs -> packs.cancel(batch));
         }
     }
 
@@ -210,6 +234,7 @@ public final class PieceFetcher {
         fetches.clear();
         bulks.clear();
         requester.cancelAll();
+        withPacks(PackedBatches::cancelAll);
     }
 
     /** Whether an open fetch is waiting for this answer. */
@@ -221,6 +246,7 @@ public final class PieceFetcher {
     public void receive(Peer sender, PiecesAnswer answer) {
         switch (answer) {
             case Pieces ofOne -> onPieces(sender, ofOne);
+            case StorageMessage.ShardPart part -> withPacks(packs -> packs.receive(sender, part));
             case StripePieces ofMany -> {
                 BulkFetch bulk = bulks.get(ofMany.request());
                 if (bulk != null && sender instanceof NodeId holder) {
@@ -255,6 +281,17 @@ public final class PieceFetcher {
         }
     }
 
+    private void withPacks(Consumer<PackedBatches> action) {
+        if (packed != null && packed.exist()) {
+            action.accept(packed);
+        }
+    }
+
+    private boolean isLikelyPacked(Hash batch) {
+        BlockHeader block = orderedIn.apply(batch);
+        return packed != null && block != null && packed.areLikelyToHave(block);
+    }
+
     private WantedBatch wanted(CertifiedBatch certified) {
         return new WantedBatch(certified, verifier.batches());
     }
@@ -277,7 +314,11 @@ public final class PieceFetcher {
         });
         if (batch.lacking() > 0) {
             fetches.put(batch.id, fetch);
-            fetch.open.start();
+            if (isLikelyPacked(batch.id)) {
+                fetch.askPacks();
+            } else {
+                fetch.askHolders();
+            }
         }
     }
 
@@ -331,6 +372,9 @@ public final class PieceFetcher {
 
         private final Set<NodeId> volunteers = new HashSet<>();
         private final OpenRequest open = requester.open(this);
+        private boolean hasAskedHolders;
+        private boolean hasAskedPacks;
+        private int timeoutsPassed;
 
         /** Low piece numbers come first, because data pieces need no decoding. */
         Fetch(WantedBatch batch, Consumer<FetchedBatch> done) {
@@ -376,6 +420,33 @@ public final class PieceFetcher {
             host.network().sendToAll(asked, batch.request());
         }
 
+        @Override
+        public void timedOut() {
+            if (++timeoutsPassed >= TIMEOUTS_BEFORE_PACKS && !hasAskedPacks) {
+                askPacks();
+            }
+        }
+
+        void askHolders() {
+            if (!hasAskedHolders) {
+                hasAskedHolders = true;
+                open.start();
+            }
+        }
+
+        void askPacks() {
+            BlockHeader block = orderedIn.apply(batch.id);
+            if (block != null) {
+                hasAskedPacks = true;
+                withPacks(packs -> packs.fetch(block, batch.header(), this::onUnpacked, this::askHolders));
+            }
+        }
+
+        private void onUnpacked(List<Verified<Piece>> pieces) {
+            cancel(batch.id);
+            done.accept(new FetchedBatch(batch.certified.signedHeader(), pieces));
+        }
+
         void onOffer(NodeId holder, List<Piece> offered) {
             Optional<Fault> fault = batch.take(offered);
             if (fault.isPresent()) {
@@ -405,6 +476,7 @@ public final class PieceFetcher {
             if (batch.lacking() == 0) {
                 fetches.remove(batch.id);
                 finish(open, host.monitor());
+                withPacks(packs -> packs.cancel(batch.id));
                 done.accept(batch.fetched());
             }
         }

@@ -125,6 +125,12 @@ public final class OpenRequest {
         rest(requester.recordOf(peer), policy.shunMillis());
     }
 
+    /** The answers so far disagree, so this many more peers are asked at once. */
+    public void widen(int more) {
+        toAsk = Math.max(toAsk, more);
+        askMore();
+    }
+
     /** Nothing follows from the peer's answer, and it may be asked again in the next round. */
     void unjudged(Peer peer) {
         heard.remove(requester.recordOf(peer));

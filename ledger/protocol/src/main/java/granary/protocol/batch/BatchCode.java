@@ -51,6 +51,11 @@ public class BatchCode {
         return code.piece(bytes, index);
     }
 
+    /** Decodes any bytes from just enough distinct pieces of the right length. Nothing is checked. */
+    public byte[] bytesOf(List<Piece> pieces, int length) {
+        return code.decode(indexesOf(pieces), dataOf(pieces), length);
+    }
+
     /**
      * Decodes the batch, encodes it again and compares the root, even if all the given pieces are data pieces. Any set
      * of pieces therefore gives the same answer: the batch, or nothing if the disperser coded or padded it wrongly.
@@ -68,7 +73,7 @@ public class BatchCode {
 
     /** Gives the same verdict as {@link #decode}, for a caller that wants the pieces. */
     public Optional<Coded> rebuild(BatchHeader header, List<Piece> pieces) {
-        Coded again = encode(code.decode(indexesOf(pieces), dataOf(pieces), header.length()));
+        Coded again = encode(bytesOf(pieces, header.length()));
         return again.root().equals(header.root()) ? Optional.of(again) : Optional.empty();
     }
 

@@ -4,6 +4,7 @@ import granary.protocol.batch.Piece;
 import granary.protocol.certificate.Acknowledgement;
 import granary.protocol.certificate.BatchHeader;
 import granary.protocol.certificate.SignedHeader;
+import granary.protocol.codec.Bytes;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.crypto.Hash;
 import granary.protocol.genesis.Capacity;
@@ -193,6 +194,53 @@ public sealed interface StorageMessage extends Message {
             MalformedException.require(
                     pieces.isEmpty() || (pieces.firstKey() >= 0 && pieces.lastKey() < StripeRequest.MAX_BATCHES),
                     "a piece has no place in a request");
+        }
+    }
+
+    /**
+     * Asks a storage node for its shard of the stripe that has this height, and the stripe's manifest. Only a ledger that prunes has
+     * this message and the next two.
+     *
+     * @param blocksOnly asks only for the start of the shard, which is the node's piece of the blocks
+     * @param evenWithoutManifest says that the reader has a manifest from another node
+     */
+    record ShardRequest(long request, long height, boolean blocksOnly, boolean evenWithoutManifest)
+            implements StorageMessage {
+        public ShardRequest {
+            MalformedException.require(height >= 1, "no stripe has such a height");
+        }
+    }
+
+    /**
+     * Carries a part of the answer. The parts come in order.
+     *
+     * @param totalBytes is zero if the node has no answer
+     * @param busyMillis if above zero, the node has not looked for the shard, and may be asked again after so long
+     */
+    record ShardPart(long request, int offset, int totalBytes, Bytes data, int busyMillis) implements PiecesAnswer {
+        public static final int MAX_BYTES = 64 << 10;
+
+        public ShardPart {
+            MalformedException.require(
+                    offset >= 0 && data.length() <= MAX_BYTES && (long) offset + data.length() <= totalBytes,
+                    "a part lies outside its answer");
+        }
+
+        public static ShardPart none(long request, int busyMillis) {
+            return new ShardPart(request, 0, 0, Bytes.EMPTY, busyMillis);
+        }
+    }
+
+    /**
+     * A holder's notice to the other holders and the orderers, which it repeats every few seconds.
+     *
+     * @param volumes it is verified, and has read back its pack and manifests of every volume below this one. This one's first block is
+     *     older than the charter's time to keep
+     * @param floor it has known a quorum of holders to say so of this volume
+     */
+    record ReadBack(long volumes, long floor) implements StorageMessage {
+        public ReadBack {
+            MalformedException.require(volumes >= 0 && floor >= 0, "no volume has such a number");
         }
     }
 

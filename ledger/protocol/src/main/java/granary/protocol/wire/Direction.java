@@ -58,6 +58,9 @@ public record Direction(End from, End to) {
             case STRIPE_REQUEST -> is(End.HOLDER, End.HOLDER) || is(End.EXECUTOR, End.HOLDER);
             case STRIPE_PIECES -> is(End.HOLDER, End.HOLDER) || is(End.HOLDER, End.EXECUTOR);
             case PIECES_WANTED -> from == End.HOLDER;
+            case SHARD_PART -> from == End.HOLDER && to != End.ORDERER;
+            case SHARD_REQUEST -> from != End.ORDERER && to == End.HOLDER;
+            case READ_BACK -> is(End.HOLDER, End.HOLDER) || is(End.HOLDER, End.ORDERER);
             case ACKNOWLEDGED -> is(End.HOLDER, End.ORDERER);
             case SIGN_ALONE, DEFER_ACKNOWLEDGEMENTS -> is(End.ORDERER, End.HOLDER);
             case FORWARDED -> is(End.HOLDER, End.EXECUTOR);

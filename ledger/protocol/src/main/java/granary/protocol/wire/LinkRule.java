@@ -105,6 +105,7 @@ public record LinkRule(Peer from, Peer to) {
                 || message instanceof ChainMessage.HeadersRequest
                 || message instanceof OrderingMessage.HistoryRequest
                 || message instanceof StorageMessage.PieceRequest
+                || message instanceof StorageMessage.ShardRequest
                 || message instanceof ExecutionMessage.AttestationRequest
                 || message instanceof ExecutionMessage.ChunkRequest
                 || message instanceof ExecutionMessage.ChunkCancel;
@@ -116,6 +117,7 @@ public record LinkRule(Peer from, Peer to) {
                 || message instanceof ChainMessage.Headers
                 || message instanceof OrderingMessage.History
                 || message instanceof StorageMessage.Pieces
+                || message instanceof StorageMessage.ShardPart
                 || message instanceof ExecutionMessage.Attested
                 || message instanceof ExecutionMessage.Chunk
                 || message instanceof ExecutionMessage.ChunkBusy;

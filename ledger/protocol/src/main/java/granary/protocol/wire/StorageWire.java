@@ -5,10 +5,12 @@ import static granary.protocol.wire.ProtobufFields.packAll;
 import static granary.protocol.wire.ProtobufFields.unpack;
 import static granary.protocol.wire.ProtobufFields.unpackAll;
 
+import com.google.protobuf.ByteString;
 import granary.protocol.batch.Piece;
 import granary.protocol.certificate.Acknowledgement;
 import granary.protocol.certificate.BatchHeader;
 import granary.protocol.certificate.SignedHeader;
+import granary.protocol.codec.Bytes;
 import granary.protocol.crypto.Hash;
 import granary.protocol.message.StorageMessage;
 import granary.protocol.message.StorageMessage.Acknowledged;
@@ -22,6 +24,8 @@ import granary.protocol.message.StorageMessage.PiecesWanted;
 import granary.protocol.message.StorageMessage.Repairing;
 import granary.protocol.message.StorageMessage.SealRequest;
 import granary.protocol.message.StorageMessage.Sealed;
+import granary.protocol.message.StorageMessage.ShardPart;
+import granary.protocol.message.StorageMessage.ShardRequest;
 import granary.protocol.message.StorageMessage.SignAlone;
 import granary.protocol.message.StorageMessage.Store;
 import granary.protocol.state.Seal;
@@ -58,6 +62,11 @@ final class StorageWire {
                                 .map(placed -> pack(
                                         layout -> layout.u8(placed.getKey()).put(placed.getValue())))
                                 .toList()));
+            case ShardRequest request -> out.setShardRequest(encodeShardRequest(request));
+            case ShardPart part -> out.setShardPart(encodeShardPart(part));
+            case StorageMessage.ReadBack(var volumes, var floor) ->
+                out.setReadBack(
+                        Storage.ReadBack.newBuilder().setVolumes(volumes).setFloor(floor));
             case StorageMessage.WantForwarding(var wanted) -> out.setWantForwarding(wanted);
             case StorageMessage.DeferAcknowledgements(var deferred) -> out.setDeferAcknowledgements(deferred);
             case LaneSuspended() -> out.setLaneSuspended(Storage.LaneSuspended.getDefaultInstance());
@@ -89,6 +98,11 @@ final class StorageWire {
             case PIECE_REQUEST -> decodeRequest(in.getPieceRequest());
             case STRIPE_REQUEST -> decodeStripeRequest(in.getStripeRequest());
             case STRIPE_PIECES -> decodeStripe(in.getStripePieces());
+            case SHARD_REQUEST -> decodeShardRequest(in.getShardRequest());
+            case SHARD_PART -> decodeShardPart(in.getShardPart());
+            case READ_BACK ->
+                new StorageMessage.ReadBack(
+                        in.getReadBack().getVolumes(), in.getReadBack().getFloor());
             case WANT_FORWARDING -> new StorageMessage.WantForwarding(in.getWantForwarding());
             case DEFER_ACKNOWLEDGEMENTS -> new StorageMessage.DeferAcknowledgements(in.getDeferAcknowledgements());
             case LANE_SUSPENDED -> new LaneSuspended();
@@ -146,6 +160,36 @@ final class StorageWire {
         unpackAll(in.getPiecesList(), layout -> Map.entry(layout.u8(), Piece.read(layout)))
                 .forEach(placed -> pieces.put(placed.getKey(), placed.getValue()));
         return new StorageMessage.StripePieces(in.getRequest(), pieces, in.getBusyMillis());
+    }
+
+    private static Storage.ShardRequest.Builder encodeShardRequest(ShardRequest request) {
+        return Storage.ShardRequest.newBuilder()
+                .setRequest(request.request())
+                .setHeight(request.height())
+                .setBlocksOnly(request.blocksOnly())
+                .setEvenWithoutManifest(request.evenWithoutManifest());
+    }
+
+    private static ShardRequest decodeShardRequest(Storage.ShardRequest in) {
+        return new ShardRequest(in.getRequest(), in.getHeight(), in.getBlocksOnly(), in.getEvenWithoutManifest());
+    }
+
+    private static Storage.ShardPart.Builder encodeShardPart(ShardPart part) {
+        return Storage.ShardPart.newBuilder()
+                .setRequest(part.request())
+                .setOffset(part.offset())
+                .setTotalBytes(part.totalBytes())
+                .setData(ByteString.copyFrom(part.data().array()))
+                .setBusyMillis(part.busyMillis());
+    }
+
+    private static ShardPart decodeShardPart(Storage.ShardPart in) {
+        return new ShardPart(
+                in.getRequest(),
+                in.getOffset(),
+                in.getTotalBytes(),
+                Bytes.wrap(in.getData().toByteArray()),
+                in.getBusyMillis());
     }
 
     private static Storage.Store encodeStore(Store store) {

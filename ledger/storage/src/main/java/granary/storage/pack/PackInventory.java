@@ -10,19 +10,23 @@ import granary.protocol.volume.ClosedFiles;
 import java.util.List;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
+import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lists a seat's packs and proof files. They follow from the {@link VolumeCatalogue}, and need no row each.
+ * Lists a seat's packs, proof files and manifests. They follow from the {@link VolumeCatalogue}, and need no row each.
  *
  * @param included leaves out closed volumes that need have no files
+ * @param firstOfKind gives the lowest volume that needs a file of each kind
  */
-public record PackInventory(Hash network, int seat, LongSupplier closed, LongPredicate included)
+public record PackInventory(
+        Hash network, int seat, LongSupplier closed, LongPredicate included, ToLongFunction<String> firstOfKind)
         implements ClosedFiles {
     /** An inspection names at most so many missing or damaged packs and proof files. */
     private static final int MAX_NAMED = 100;
+
+    private static final List<String> KINDS = List.of(Packs.MANIFESTS, Packs.PACK, Packs.PROOFS);
 
     public static List<DiskInventory.Item> of(Disk disk) {
         var volumes = VolumeCatalogue.Stored.on(disk);
@@ -42,22 +46,30 @@ public record PackInventory(Hash network, int seat, LongSupplier closed, LongPre
                         owner.network(),
                         owner.node().index(),
                         volumes::closed,
-                        volume -> !volumes.unpacked().contains(volume))
+                        volume -> !volumes.unpacked().contains(volume),
+                        kind -> kind.equals(Packs.MANIFESTS)
+                                ? disk.files().numbers(kind, 0, Long.MAX_VALUE).stream()
+                                        .findFirst()
+                                        .orElse(Long.MAX_VALUE)
+                                : 0)
                 .describeFlaws(disk, name -> "file " + name.number() + " of the " + name.kind())
                 .limit(MAX_NAMED)
                 .toList();
     }
 
     static List<Name> namesOf(long volume) {
-        return List.of(new Name(Packs.PACK, volume), new Name(Packs.PROOFS, volume));
+        return KINDS.stream().map(kind -> new Name(kind, volume)).toList();
     }
 
     @Override
     public List<Name> after(@Nullable Name last, int limit) {
-        return Stream.of(Packs.PACK, Packs.PROOFS)
+        return KINDS.stream()
                 .filter(kind -> last == null || kind.compareTo(last.kind()) >= 0)
                 .flatMap(kind -> LongStream.range(
-                                last != null && kind.equals(last.kind()) ? last.number() + 1 : 0, closed.getAsLong())
+                                Math.max(
+                                        firstOfKind.applyAsLong(kind),
+                                        last != null && kind.equals(last.kind()) ? last.number() + 1 : 0),
+                                closed.getAsLong())
                         .filter(included)
                         .limit(limit)
                         .mapToObj(volume -> new Name(kind, volume)))

@@ -6,16 +6,22 @@ import granary.protocol.codec.Bytes;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.MerklePath;
+import granary.protocol.message.StorageMessage;
 import granary.protocol.message.StorageMessage.PackPlace;
 import granary.protocol.port.ImmutableFiles;
+import granary.protocol.port.ImmutableFiles.Name;
+import granary.protocol.stripe.Shard;
+import granary.protocol.stripe.StripeManifest;
 import granary.protocol.volume.FileFlaw;
 import granary.storage.store.BatchKey;
-import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -27,11 +33,15 @@ public final class PackReader implements AutoCloseable {
     /** Once a task's reads of packs have cost this much, it opens no further volume. */
     private static final int MAX_COST_BYTES = 8 << 20;
 
-    /** The flaws that one task has met, by volume. */
+    /** The flaws that one task has met. */
     public static final class Findings {
-        final SortedMap<Long, FileFlaw> flaws = new TreeMap<>();
+        final SortedMap<Name, FileFlaw> flaws = new TreeMap<>();
 
         private Findings() {}
+
+        private void note(String kind, long volume, FileFlaw flaw) {
+            flaws.merge(new Name(kind, volume), flaw, (known, _) -> flaw == FileFlaw.WRONG ? flaw : known);
+        }
     }
 
     private final Packs packs;
@@ -39,6 +49,8 @@ public final class PackReader implements AutoCloseable {
     private long openVolume = -1;
     private ImmutableFiles.@Nullable Reader pack;
     private ImmutableFiles.@Nullable Reader proofs;
+    private ImmutableFiles.@Nullable Reader manifests;
+    private final Set<Long> headless = new HashSet<>();
 
     /** The head with which the last search by time ended, and the earliest time for which it would again. */
     private @Nullable PackHead reached;
@@ -69,10 +81,38 @@ public final class PackReader implements AutoCloseable {
      */
     public Optional<Piece> unprovenAt(PackPlace place, Hash batch) {
         costBytes += OPEN_COST_BYTES + place.length();
-        try (ImmutableFiles.Reader file = packs.files.open(new ImmutableFiles.Name(Packs.PACK, place.volume()))) {
+        try (ImmutableFiles.Reader file = packs.files.open(new Name(Packs.PACK, place.volume()))) {
             return Optional.ofNullable(file == null ? null : file.read(place.offset(), place.length()))
                     .map(data -> new Piece(packs.code.pieceOf(packs.seat, batch), Bytes.wrap(data), MerklePath.EMPTY));
         }
+    }
+
+    /** Returns this seat's shard of the stripe that a peer asks for. Nothing is checked but the files' checksums. */
+    public Optional<Shard> shard(StorageMessage.ShardRequest request) {
+        long volume = packs.volumes.of(request.height());
+        PackHead head = packs.present().contains(volume) ? head(volume) : null;
+        long shardStart = 0;
+        for (int number = 0; head != null && number < head.stripes().size(); number++) {
+            PackHead.StripeEntry stripe = head.stripes().get(number);
+            if (stripe.firstHeight() <= request.height()) {
+                open(volume);
+                StripeManifest manifest = manifest(head, number);
+                if (pack == null || (manifest == null && !request.evenWithoutManifest())) {
+                    break;
+                }
+                byte[] data = pack.read(
+                        shardStart,
+                        request.blocksOnly()
+                                ? Math.ceilDiv(stripe.blocksBytes(), packs.code.piecesNeeded())
+                                : stripe.shardBytes());
+                if (data == null) {
+                    findings.note(Packs.PACK, volume, FileFlaw.DAMAGED);
+                }
+                return Optional.ofNullable(data).map(sound -> new Shard(manifest, Bytes.wrap(sound)));
+            }
+            shardStart += stripe.shardBytes();
+        }
+        return Optional.empty();
     }
 
     /** What the reads so far have cost, beyond the bytes of their pieces. */
@@ -86,20 +126,23 @@ public final class PackReader implements AutoCloseable {
 
     @Override
     public void close() {
-        Stream.of(Optional.ofNullable(pack), Optional.ofNullable(proofs))
+        Stream.of(Optional.ofNullable(pack), Optional.ofNullable(proofs), Optional.ofNullable(manifests))
                 .flatMap(Optional::stream)
                 .forEach(ImmutableFiles.Reader::close);
         pack = null;
         proofs = null;
+        manifests = null;
         openVolume = -1;
     }
 
     List<Piece> findIn(PackHead head, BatchKey key) {
         long shardStart = 0;
         long proofsStart = 0;
-        for (PackHead.StripeEntry stripe : head.stripes()) {
+        for (int number = 0; number < head.stripes().size(); number++) {
+            PackHead.StripeEntry stripe = head.stripes().get(number);
             if (key.expiryMillis() >= stripe.leastExpiryMillis() && key.expiryMillis() <= stripe.mostExpiryMillis()) {
-                List<Piece> pieces = findIn(head, stripe, shardStart, proofsStart, key);
+                List<Piece> proven = findIn(head, stripe, shardStart, proofsStart, key);
+                List<Piece> pieces = proven.isEmpty() ? findOdd(head, number, key) : proven;
                 if (!pieces.isEmpty()) {
                     return pieces;
                 }
@@ -127,7 +170,7 @@ public final class PackReader implements AutoCloseable {
     @Nullable
     PackHead head(long volume) {
         PackHead head = packs.cached(volume);
-        return head != null || findings.flaws.containsKey(volume) ? head : readHead(volume);
+        return head != null || headless.contains(volume) ? head : readHead(volume);
     }
 
     /** Notes what is amiss with the heads that the files have now. */
@@ -145,32 +188,61 @@ public final class PackReader implements AutoCloseable {
                         .find(key, packs.code, packs.seat);
             }
         } catch (StripeFiles.DamagedPartException _) {
-            findings.flaws.putIfAbsent(head.volume(), FileFlaw.DAMAGED);
+            findings.note(Packs.PACK, head.volume(), FileFlaw.DAMAGED);
         } catch (MalformedException _) {
             // Unless the files have been replaced since that head was read.
             if (head.equals(readHead(head.volume()))) {
-                findings.flaws.put(head.volume(), FileFlaw.WRONG);
+                findings.note(Packs.PACK, head.volume(), FileFlaw.WRONG);
             }
         }
         return List.of();
+    }
+
+    private List<Piece> findOdd(PackHead head, int stripe, BatchKey key) {
+        return inManifests(
+                        head,
+                        file -> ManifestPlace.of(file, head, stripe).oddIn(file).find(key, packs.code, packs.seat))
+                .orElse(List.of());
+    }
+
+    private @Nullable StripeManifest manifest(PackHead head, int stripe) {
+        return inManifests(head, file -> ManifestPlace.of(file, head, stripe).manifestIn(file))
+                .orElse(null);
+    }
+
+    /** The head's volume must be open. */
+    private <T> Optional<T> inManifests(PackHead head, Function<ImmutableFiles.Reader, T> read) {
+        try {
+            return Optional.ofNullable(manifests).map(read);
+        } catch (StripeFiles.DamagedPartException _) {
+            findings.note(Packs.MANIFESTS, head.volume(), FileFlaw.DAMAGED);
+        } catch (MalformedException _) {
+            findings.note(Packs.MANIFESTS, head.volume(), FileFlaw.WRONG);
+        }
+        return Optional.empty();
     }
 
     private @Nullable PackHead readHead(long volume) {
         open(volume);
         PackHead found = null;
         // The proofs are replaced first, so their head prevails.
-        for (ImmutableFiles.Reader file : Arrays.asList(pack, proofs)) {
+        for (String kind : List.of(Packs.MANIFESTS, Packs.PACK, Packs.PROOFS)) {
+            ImmutableFiles.Reader file =
+                    kind.equals(Packs.PACK) ? pack : kind.equals(Packs.PROOFS) ? proofs : manifests;
             try {
                 PackHead head = file == null ? null : packs.headIn(file, volume);
                 if (head != null) {
                     packs.remember(head);
                     found = head;
                 } else if (file != null) {
-                    findings.flaws.putIfAbsent(volume, FileFlaw.DAMAGED);
+                    findings.note(kind, volume, FileFlaw.DAMAGED);
                 }
             } catch (MalformedException _) {
-                findings.flaws.put(volume, FileFlaw.WRONG);
+                findings.note(kind, volume, FileFlaw.WRONG);
             }
+        }
+        if (found == null) {
+            headless.add(volume);
         }
         return found;
     }
@@ -183,16 +255,24 @@ public final class PackReader implements AutoCloseable {
         if (costBytes < MAX_COST_BYTES) {
             costBytes += 2 * OPEN_COST_BYTES;
             openVolume = volume;
-            pack = packs.files.open(new ImmutableFiles.Name(Packs.PACK, volume));
-            proofs = packs.files.open(new ImmutableFiles.Name(Packs.PROOFS, volume));
-            if (pack == null || proofs == null) {
-                findings.flaws.putIfAbsent(volume, FileFlaw.MISSING);
+            pack = packs.files.open(new Name(Packs.PACK, volume));
+            proofs = packs.files.open(new Name(Packs.PROOFS, volume));
+            if (packs.haveManifests()) {
+                costBytes += OPEN_COST_BYTES;
+                manifests = packs.files.open(new Name(Packs.MANIFESTS, volume));
+            }
+            if (pack == null) {
+                findings.note(Packs.PACK, volume, FileFlaw.MISSING);
+            }
+            if (proofs == null) {
+                findings.note(Packs.PROOFS, volume, FileFlaw.MISSING);
             }
         }
     }
 
     /** Returns the head of the first volume whose last block is not before this time, by binary search. */
-    private @Nullable PackHead firstEndingFrom(long millis) {
+    @Nullable
+    PackHead firstEndingFrom(long millis) {
         if (reached != null
                 && millis >= reachedFromMillis
                 && millis <= reached.last().timeMillis()) {

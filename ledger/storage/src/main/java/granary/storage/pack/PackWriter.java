@@ -2,11 +2,13 @@ package granary.storage.pack;
 
 import granary.protocol.certificate.BatchHeader;
 import granary.protocol.chain.BlockHeader;
+import granary.protocol.codec.Bytes;
 import granary.protocol.codec.LayoutWriter;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.HashDomain;
 import granary.protocol.port.ImmutableFiles;
+import granary.protocol.stripe.StripeManifest;
 import granary.storage.store.BatchKey;
 import granary.storage.store.StoredPiece;
 import java.util.ArrayList;
@@ -17,7 +19,7 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes one volume's two drafts, checks them and publishes them. Every method runs as a task, one at a time, and in this order:
+ * Writes one volume's drafts, checks them and publishes them. Every method runs as a task, one at a time, and in this order:
  * {@link #append} for each stripe, {@link #sync}, {@link #checkNext} for each stripe, and {@link #publish}.
  */
 final class PackWriter {
@@ -37,11 +39,16 @@ final class PackWriter {
     /** What reading a stripe back must give: the hash of each batch's id and whether it has no piece, in the chain's order. */
     private record Written(PackHead.StripeEntry entry, Hash contents) {}
 
+    private record WrittenManifest(ManifestPlace place, int bytes, Hash hash) {}
+
     private final Packs packs;
     private final long volume;
     private final List<Written> stripes = new ArrayList<>();
     private final DraftAndOld pack;
     private final DraftAndOld proofs;
+    private final DraftAndOld manifests;
+    private final List<WrittenManifest> manifested = new ArrayList<>();
+    private long manifestsBytes;
     private @Nullable BlockHeader first;
     private @Nullable BlockHeader last;
     private int checked;
@@ -51,10 +58,13 @@ final class PackWriter {
         this.volume = volume;
         pack = new DraftAndOld(Packs.PACK);
         proofs = new DraftAndOld(Packs.PROOFS);
+        manifests = new DraftAndOld(Packs.MANIFESTS);
     }
 
-    Outcome append(Stripe stripe, List<StoredPiece> holdings) {
-        if (stripes.isEmpty() && !(pack.mayReplace() && proofs.mayReplace())) {
+    /** Either every stripe's share has a manifest, or none has. */
+    Outcome append(Stripe stripe, StripeShare share) {
+        List<StoredPiece> holdings = share.holdings();
+        if (stripes.isEmpty() && !(pack.mayReplace() && proofs.mayReplace() && manifests.mayReplace())) {
             return Outcome.UNAVAILABLE;
         }
         StripeFiles.Encoded encoded = StripeFiles.encode(stripe, holdings, packs.code, packs.seat);
@@ -64,6 +74,9 @@ final class PackWriter {
         }
         pack.draft().append(encoded.shard().array());
         proofs.draft().append(encoded.proofs().array());
+        if (share.manifest() != null) {
+            appendManifest(share.manifest(), share.odd());
+        }
         var contents = new LayoutWriter();
         List<BatchHeader> named = stripe.batches();
         for (int place = 0; place < named.size(); place++) {
@@ -79,7 +92,15 @@ final class PackWriter {
     Outcome sync() {
         pack.sync();
         proofs.sync();
+        if (hasManifests()) {
+            manifests.draft().append(table());
+            manifests.sync();
+        }
         return Outcome.DONE;
+    }
+
+    boolean hasManifests() {
+        return !manifested.isEmpty();
     }
 
     boolean isChecked() {
@@ -92,7 +113,9 @@ final class PackWriter {
         PackHead.StripeEntry entry = stripe.entry();
         var files = new StripeFiles(pack.readBack(), pack.offset, proofs.readBack(), proofs.offset, entry.batches());
         try {
-            boolean right = HashDomain.LEAF.hash(pack.next(entry.shardBytes())).equals(entry.shardHash());
+            byte[] shard = pack.next(entry.shardBytes());
+            boolean right = HashDomain.LEAF.hash(shard).equals(entry.shardHash())
+                    && (!hasManifests() || matchesManifest(checked - 1, shard));
             var contents = new LayoutWriter();
             for (StoredPiece holding : files.all(proofs.next(entry.proofsBytes()), packs.code, packs.seat)) {
                 BatchKey key = holding.key();
@@ -102,7 +125,10 @@ final class PackWriter {
             if (isChecked()) {
                 byte[] trailer = head().trailer();
                 right &= Arrays.equals(pack.next(trailer.length), trailer)
-                        && Arrays.equals(proofs.next(trailer.length), trailer);
+                        && Arrays.equals(proofs.next(trailer.length), trailer)
+                        && (!hasManifests()
+                                || (Arrays.equals(manifests.next(table().length), table())
+                                        && Arrays.equals(manifests.next(trailer.length), trailer)));
             }
             return right ? Outcome.DONE : Outcome.WRONG;
         } catch (StripeFiles.DamagedPartException _) {
@@ -114,6 +140,9 @@ final class PackWriter {
 
     /** The proofs go first. New ones may stand in for a piece of the old pack, while old ones could name a piece that the new pack lacks. */
     Outcome publish() {
+        if (hasManifests()) {
+            manifests.publish();
+        }
         proofs.publish();
         pack.publish();
         return Outcome.DONE;
@@ -123,6 +152,7 @@ final class PackWriter {
     Outcome close() {
         pack.close();
         proofs.close();
+        manifests.close();
         return Outcome.DONE;
     }
 
@@ -134,6 +164,33 @@ final class PackWriter {
                 Objects.requireNonNull(first),
                 Objects.requireNonNull(last),
                 stripes.stream().map(Written::entry).toList());
+    }
+
+    private void appendManifest(StripeManifest manifest, List<StoredPiece> odd) {
+        byte[] encoded = manifest.encode();
+        byte[] part =
+                new LayoutWriter().raw(encoded).raw(StripeFiles.standalone(odd)).toArray();
+        manifests.draft().append(part);
+        manifested.add(new WrittenManifest(
+                new ManifestPlace(manifestsBytes, encoded.length, odd.size()),
+                part.length,
+                HashDomain.LEAF.hash(part)));
+        manifestsBytes += part.length;
+    }
+
+    /** Reads the stripe's manifest back as a server would, and compares the shard with it as a reader would. */
+    private boolean matchesManifest(int stripe, byte[] shard) {
+        WrittenManifest written = manifested.get(stripe);
+        return HashDomain.LEAF.hash(manifests.next(written.bytes())).equals(written.hash())
+                && written.place()
+                        .manifestIn(manifests.readBack())
+                        .matches(packs.seat, Bytes.wrap(shard), false, packs.code);
+    }
+
+    private byte[] table() {
+        return new LayoutWriter()
+                .each(manifested.stream().map(WrittenManifest::place).toList())
+                .toArray();
     }
 
     /** A draft, and the file that it would replace. That stays if it proves to be the same, so damage costs only the file that has it. */

@@ -41,7 +41,7 @@ final class PackingPace {
             return 0;
         }
         long usualMillis = blocks * tickMillis / PARTS_OF_A_VOLUME;
-        return catalogue.unpacked().size() > 1 && !host.workers().isCrowded()
+        return catalogue.toBuild().size() > 1 && !host.workers().isCrowded()
                 ? Math.min(usualMillis, 1000 * bytes / BACKLOG_BYTES_PER_SECOND)
                 : Math.min(usualMillis, MOST_REST_MILLIS);
     }

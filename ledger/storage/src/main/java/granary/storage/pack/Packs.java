@@ -4,15 +4,18 @@ import granary.protocol.batch.BatchCode;
 import granary.protocol.batch.Piece;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.crypto.Hash;
+import granary.protocol.genesis.Volumes;
 import granary.protocol.port.ImmutableFiles;
 import granary.protocol.port.NodeIdentity;
+import granary.protocol.stripe.StripeReader;
 import java.util.LinkedHashMap;
 import org.jspecify.annotations.Nullable;
 
-/** One seat's packs and proof files, and a cache of their heads. Tasks share it, and each reads through its own {@link PackReader}. */
+/** One seat's packs, proof files and manifests, and a cache of their heads. Tasks share it, and each reads through its own {@link PackReader}. */
 public final class Packs {
     public static final String PACK = "packs";
     public static final String PROOFS = "proofs";
+    public static final String MANIFESTS = "manifests";
 
     /** The heads of packs that are kept in memory have at most so many stripes in all, counting four more for each head. */
     private static final int CACHED_STRIPES = 8192;
@@ -22,10 +25,12 @@ public final class Packs {
     final Hash network;
     final int seat;
     final long lifetimeMillis;
+    final Volumes volumes;
 
     private final LinkedHashMap<Long, PackHead> heads = new LinkedHashMap<>(16, 1, true);
     private int cachedStripes;
     private volatile NumberRanges present = NumberRanges.EMPTY;
+    private volatile boolean haveManifests;
 
     public Packs(NodeIdentity identity, ImmutableFiles files) {
         this.files = files;
@@ -33,6 +38,10 @@ public final class Packs {
         network = identity.epoch().network();
         seat = identity.self().index();
         lifetimeMillis = identity.epoch().timing().batchLifetimeMillis();
+        volumes = identity.genesis().volumes();
+        // The files may have outlived the node's knowledge of the charters.
+        haveManifests = StripeReader.prunableAfterMillis(identity.epoch()).isPresent()
+                || files.last(MANIFESTS).isPresent();
     }
 
     /** The caller is a task, and closes the reader before it ends. */
@@ -44,7 +53,16 @@ public final class Packs {
         return piece.index() == code.pieceOf(seat, batch);
     }
 
-    /** The volumes that have both their files, sound or not, as far as is known. */
+    /** Whether every volume must have manifests, as it must from the first charter that prunes. */
+    boolean haveManifests() {
+        return haveManifests;
+    }
+
+    void requireManifests() {
+        haveManifests = true;
+    }
+
+    /** The volumes that have a pack, sound or not, as far as is known. */
     NumberRanges present() {
         return present;
     }

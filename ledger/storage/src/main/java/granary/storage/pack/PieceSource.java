@@ -31,6 +31,9 @@ public interface PieceSource {
      */
     void obtain(List<Wanted> batches, Consumer<List<StoredPiece>> done);
 
+    /** Begins a fetch of so many bytes in a later event. On a crowded machine it waits for the rate that all repairing nodes share. */
+    void whenUncrowded(long bytes, Runnable begin);
+
     /** No open call is answered. */
     void cancelAll();
 }

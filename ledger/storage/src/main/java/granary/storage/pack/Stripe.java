@@ -10,8 +10,6 @@ import java.util.List;
  * block down, and depend on the chain alone, so all holders have the same.
  */
 record Stripe(List<Block> blocks) {
-    /** A stripe takes no further block once its blocks and their batches have so many bytes. This is part of the packs' format. */
-    static final int FULL_BYTES = 8 << 20;
 
     Stripe {
         blocks = List.copyOf(blocks);

@@ -42,9 +42,12 @@ record StripeFiles(
         static final Comparator<IndexEntry> ORDER =
                 Comparator.comparingLong(IndexEntry::expiryMillis).thenComparingLong(IndexEntry::idStart);
 
+        static IndexEntry of(BatchKey key, int offset, int length) {
+            return new IndexEntry(key.expiryMillis(), key.batch().word0(), offset, length);
+        }
+
         int compareTo(BatchKey key) {
-            return ORDER.compare(
-                    this, new IndexEntry(key.expiryMillis(), key.batch().word0(), 0, 0));
+            return ORDER.compare(this, of(key, 0, 0));
         }
 
         @Override
@@ -73,13 +76,10 @@ record StripeFiles(
                 records.u8(pieces.size()).each(pieces);
                 shard.raw(new byte[code.pieceLength(holding.header())]);
             }
-            index.add(new IndexEntry(
-                    key.expiryMillis(), key.batch().word0(), indexBytes + start, records.length() - start));
+            index.add(IndexEntry.of(key, indexBytes + start, records.length() - start));
         }
-        index.sort(IndexEntry.ORDER);
         byte[] shardBytes = shard.toArray();
-        byte[] proofsBytes =
-                new LayoutWriter().each(index).raw(records.toArray()).toArray();
+        byte[] proofsBytes = indexed(index, records);
         var entry = new PackHead.StripeEntry(
                 stripe.first().height(),
                 blocks.length,
@@ -90,6 +90,26 @@ record StripeFiles(
                 index.isEmpty() ? 0 : index.getFirst().expiryMillis(),
                 index.isEmpty() ? 0 : index.getLast().expiryMillis());
         return new Encoded(entry, Bytes.wrap(shardBytes), Bytes.wrap(proofsBytes));
+    }
+
+    /** Returns proofs that have their pieces in them, and so need no shard. */
+    static byte[] standalone(List<StoredPiece> holdings) {
+        var index = new ArrayList<IndexEntry>();
+        var records = new LayoutWriter();
+        for (StoredPiece holding : holdings) {
+            int start = records.length();
+            records.put(holding.header())
+                    .flag(false)
+                    .u8(holding.pieces().size())
+                    .each(holding.pieces());
+            index.add(IndexEntry.of(holding.key(), holdings.size() * ENTRY_BYTES + start, records.length() - start));
+        }
+        return indexed(index, records);
+    }
+
+    private static byte[] indexed(List<IndexEntry> index, LayoutWriter records) {
+        index.sort(IndexEntry.ORDER);
+        return new LayoutWriter().each(index).raw(records.toArray()).toArray();
     }
 
     /**

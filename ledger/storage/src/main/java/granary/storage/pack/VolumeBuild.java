@@ -3,11 +3,13 @@ package granary.storage.pack;
 import granary.protocol.batch.Piece;
 import granary.protocol.certificate.BatchHeader;
 import granary.protocol.chain.Block;
+import granary.protocol.follow.BlockDescent;
 import granary.protocol.genesis.Volumes;
 import granary.protocol.port.Disk;
 import granary.protocol.port.Host;
 import granary.protocol.port.HostScope;
 import granary.protocol.port.UnreadableDataException;
+import granary.protocol.stripe.DecodedStripe;
 import granary.storage.store.BatchKey;
 import granary.storage.store.StorageTable;
 import granary.storage.store.StoredPiece;
@@ -38,6 +40,7 @@ final class VolumeBuild {
             Packs packs,
             BlockDescent blocks,
             PieceSource peers,
+            StripeRebuilder stripes,
             PackingPace pace) {}
 
     /** What this node has of each of a stripe's batches, and what its old pack has in their places if any is lacking. */
@@ -47,7 +50,7 @@ final class VolumeBuild {
         final Stripe stripe;
 
         @Nullable
-        List<StoredPiece> holdings;
+        StripeShare share;
 
         OpenStripe(Stripe stripe) {
             this.stripe = stripe;
@@ -60,6 +63,7 @@ final class VolumeBuild {
     private final HostScope scope;
     private final Host host;
     private final PackWriter writer;
+    private final boolean withManifests;
 
     /** The blocks that have come and are in no stripe yet, lowest first. */
     private final Deque<Block> uncut = new ArrayDeque<>();
@@ -85,10 +89,15 @@ final class VolumeBuild {
         scope = new HostScope(parts.host());
         host = scope.host();
         writer = new PackWriter(parts.packs(), volume);
+        withManifests = parts.packs().haveManifests();
     }
 
     long volume() {
         return volume;
+    }
+
+    boolean makesManifests() {
+        return withManifests;
     }
 
     long writtenBlocks() {
@@ -105,16 +114,17 @@ final class VolumeBuild {
         advancedMillis = host.clock().steadyMillis();
         long firstHeight = parts.volumes().firstHeight(volume);
         boolean hasAllBlocks = next.height() < firstHeight;
-        while (open.size() < OPEN_STRIPES && (uncutBytes >= Stripe.FULL_BYTES || (hasAllBlocks && !uncut.isEmpty()))) {
+        while (open.size() < OPEN_STRIPES
+                && (uncutBytes >= DecodedStripe.FULL_BYTES || (hasAllBlocks && !uncut.isEmpty()))) {
             gather(cutStripe());
         }
-        if (!fetching && !hasAllBlocks && uncutBytes < Stripe.FULL_BYTES) {
+        if (!fetching && !hasAllBlocks && uncutBytes < DecodedStripe.FULL_BYTES) {
             fetching = true;
             parts.blocks().fetch(next, firstHeight, this::onBlocks);
         }
-        List<StoredPiece> holdings = open.isEmpty() ? null : open.element().holdings;
-        if (!writing && holdings != null) {
-            write(open.element().stripe, holdings);
+        StripeShare share = open.isEmpty() ? null : open.element().share;
+        if (!writing && share != null) {
+            write(open.element().stripe, share);
         } else if (!writing && hasAllBlocks && open.isEmpty()) {
             step(writer::sync, this::check);
         }
@@ -143,7 +153,7 @@ final class VolumeBuild {
     private Stripe cutStripe() {
         var blocks = new ArrayList<Block>();
         long bytes = 0;
-        while (bytes < Stripe.FULL_BYTES && !uncut.isEmpty()) {
+        while (bytes < DecodedStripe.FULL_BYTES && !uncut.isEmpty()) {
             blocks.add(uncut.removeLast());
             bytes += Stripe.bytesOf(blocks.getLast());
         }
@@ -154,31 +164,47 @@ final class VolumeBuild {
     private void gather(Stripe stripe) {
         var opened = new OpenStripe(stripe);
         open.add(opened);
-        host.workers()
-                .runInBackground(
-                        () -> ownHoldings(stripe),
-                        own -> obtainRest(stripe, own, all -> {
-                            opened.holdings = all;
-                            advance();
-                        }));
+        Consumer<StripeShare> done = share -> {
+            opened.share = share;
+            advance();
+        };
+        if (withManifests) {
+            parts.peers()
+                    .whenUncrowded(
+                            stripe.blocks().stream().mapToLong(Stripe::bytesOf).sum(),
+                            () -> parts.stripes().rebuild(stripe, this::ownPieces, done));
+        } else {
+            host.workers()
+                    .runInBackground(
+                            () -> ownHoldings(stripe),
+                            own -> obtainRest(stripe, own, all -> done.accept(new StripeShare(all))));
+        }
+    }
+
+    /** Runs as a task. */
+    private List<Piece> ownPieces(BatchHeader header) {
+        try (PackReader reader = parts.packs().reader()) {
+            return ownPieces(reader, reader.head(volume), header);
+        }
+    }
+
+    private List<Piece> ownPieces(PackReader reader, @Nullable PackHead old, BatchHeader header) {
+        BatchKey key = BatchKey.of(header);
+        List<Piece> pieces = old == null ? List.of() : reader.findIn(old, key);
+        byte[] stored = pieces.isEmpty() ? parts.disk().salvage(StorageTable.PIECES.key(key)) : null;
+        return stored == null
+                ? pieces
+                : UnreadableDataException.decodeStored(stored, StoredPiece::read)
+                        .pieces();
     }
 
     /** Runs as a task. */
     private Own ownHoldings(Stripe stripe) {
         try (PackReader reader = parts.packs().reader()) {
             PackHead old = reader.head(volume);
-            var holdings = new ArrayList<StoredPiece>();
-            for (BatchHeader header : stripe.batches()) {
-                BatchKey key = BatchKey.of(header);
-                List<Piece> pieces = old == null ? List.of() : reader.findIn(old, key);
-                byte[] stored = pieces.isEmpty() ? parts.disk().salvage(StorageTable.PIECES.key(key)) : null;
-                holdings.add(new StoredPiece(
-                        header,
-                        stored == null
-                                ? pieces
-                                : UnreadableDataException.decodeStored(stored, StoredPiece::read)
-                                        .pieces()));
-            }
+            List<StoredPiece> holdings = stripe.batches().stream()
+                    .map(header -> new StoredPiece(header, ownPieces(reader, old, header)))
+                    .toList();
             boolean lacksAny =
                     holdings.stream().anyMatch(holding -> holding.pieces().isEmpty());
             return new Own(holdings, old != null && lacksAny ? reader.unprovenIn(old, stripe) : Map.of());
@@ -212,10 +238,10 @@ final class VolumeBuild {
         });
     }
 
-    private void write(Stripe stripe, List<StoredPiece> holdings) {
+    private void write(Stripe stripe, StripeShare share) {
         long bytes = stripe.blocks().stream().mapToLong(Block::bytes).sum()
-                + holdings.stream().mapToLong(StoredPiece::pieceBytes).sum();
-        step(() -> writer.append(stripe, holdings), () -> {
+                + share.holdings().stream().mapToLong(StoredPiece::pieceBytes).sum();
+        step(() -> writer.append(stripe, share), () -> {
             writtenBlocks += stripe.blocks().size();
             writtenBytes += bytes;
             writtenStripes++;
@@ -258,6 +284,7 @@ final class VolumeBuild {
         scope.close();
         parts.blocks().cancel();
         parts.peers().cancelAll();
+        parts.stripes().cancelAll();
         parts.host()
                 .workers()
                 .runInBackground(writer::close, _ -> ended.accept(abandoned ? PackWriter.Outcome.ABANDONED : outcome));

@@ -4,6 +4,7 @@ import granary.protocol.codec.Encodable;
 import granary.protocol.codec.LayoutWriter;
 import granary.protocol.genesis.Volumes;
 import granary.protocol.port.Disk;
+import granary.protocol.port.ImmutableFiles;
 import granary.protocol.port.Monitor;
 import granary.protocol.port.UnreadableDataException;
 import granary.protocol.port.Writes;
@@ -22,6 +23,9 @@ import granary.storage.store.StorageTable;
  *
  * <p>The node <i>lacks</i> the last two kinds, and a volume whose files are wrong although their checksums hold. Those are
  * never replaced, and the operator must move them away. The disk lists them as damaged, so the next start judges them afresh.
+ *
+ * <p>In a ledger that prunes, a volume also needs its manifests. It is built again for them, and is not lacking while it has its proofs.
+ * Neither of those two files makes it absent. The scrubber finds which are missing after every start, so the disk does not list them.
  */
 public final class VolumeCatalogue {
     /** The record on disk. */
@@ -62,6 +66,8 @@ public final class VolumeCatalogue {
     private NumberRanges absent;
     private NumberRanges damaged;
     private NumberRanges wrong = NumberRanges.EMPTY;
+    private NumberRanges withoutManifests = NumberRanges.EMPTY;
+    private NumberRanges withoutProofs = NumberRanges.EMPTY;
     private int reopenings;
     private boolean unsaved = true;
     private boolean hasLacked;
@@ -108,6 +114,8 @@ public final class VolumeCatalogue {
         absent = absent.minus(reopened);
         damaged = damaged.minus(reopened);
         wrong = wrong.minus(reopened);
+        withoutManifests = withoutManifests.minus(reopened);
+        withoutProofs = withoutProofs.minus(reopened);
         reopenings++;
         onChanged();
         saveIn(writes);
@@ -124,17 +132,28 @@ public final class VolumeCatalogue {
         findings.flaws.forEach(this::report);
     }
 
-    void report(long volume, FileFlaw flaw) {
+    /** The first charter that prunes has begun. */
+    void requireManifests() {
+        packs.requireManifests();
+        withoutManifests = packs.present();
+    }
+
+    void report(ImmutableFiles.Name file, FileFlaw flaw) {
+        long volume = file.number();
         var one = NumberRanges.of(volume);
         if (flaw == FileFlaw.WRONG && !wrong.contains(volume)) {
             monitor.count("alarm.wrong_file", 1);
             monitor.warn(
                     "a pack or proof file has wrong contents although its checksums hold, and is kept; the status names it");
             wrong = wrong.plus(one);
-        } else if (flaw == FileFlaw.MISSING && wrong.contains(volume)) {
+        } else if (flaw == FileFlaw.MISSING
+                && wrong.contains(volume)
+                && !file.kind().equals(Packs.MANIFESTS)) {
             wrong = wrong.minus(one);
         }
-        if (flaw == FileFlaw.MISSING && packs.present().contains(volume)) {
+        if (flaw == FileFlaw.MISSING && packs.haveManifests() && !file.kind().equals(Packs.PACK)) {
+            noteMissing(file);
+        } else if (flaw == FileFlaw.MISSING && packs.present().contains(volume)) {
             monitor.count("packs_damaged", damaged.contains(volume) ? 0 : 1);
             absent = absent.plus(one);
             damaged = damaged.minus(one);
@@ -146,8 +165,11 @@ public final class VolumeCatalogue {
         }
     }
 
-    void onPacked(long volume) {
+    void onPacked(long volume, boolean withManifests) {
         var one = NumberRanges.of(volume);
+        withoutManifests =
+                withManifests || !packs.haveManifests() ? withoutManifests.minus(one) : withoutManifests.plus(one);
+        withoutProofs = withoutProofs.minus(one);
         unpacked = unpacked.minus(one);
         absent = absent.minus(one);
         damaged = damaged.minus(one);
@@ -168,12 +190,17 @@ public final class VolumeCatalogue {
         return reopenings;
     }
 
+    /** Returns the lowest volume that needs a file of this kind. Tasks may call this. */
+    long firstWith(String kind) {
+        return kind.equals(Packs.MANIFESTS) && !packs.haveManifests() ? Long.MAX_VALUE : 0;
+    }
+
     long closed() {
         return closed;
     }
 
     NumberRanges lacking() {
-        return absent.plus(damaged).plus(wrong.minus(unpacked));
+        return absent.plus(damaged).plus(withoutProofs).plus(wrong.minus(unpacked));
     }
 
     /** Whether the node has lacked a volume since it started, even if that has been repaired. */
@@ -190,12 +217,29 @@ public final class VolumeCatalogue {
     }
 
     NumberRanges toBuild() {
-        return unpacked.plus(absent).plus(damaged).minus(wrong);
+        return unpacked.plus(withoutManifests).plus(lacking()).minus(wrong);
+    }
+
+    NumberRanges withoutManifests() {
+        return withoutManifests;
     }
 
     /** The volumes whose files have no known flaw. */
     NumberRanges sound() {
-        return packs.present().minus(damaged).minus(wrong);
+        return packs.present().minus(lacking()).minus(wrong);
+    }
+
+    private void noteMissing(ImmutableFiles.Name file) {
+        long volume = file.number();
+        boolean ofManifests = file.kind().equals(Packs.MANIFESTS);
+        if (packs.present().contains(volume) && !(ofManifests ? withoutManifests : withoutProofs).contains(volume)) {
+            if (ofManifests) {
+                withoutManifests = withoutManifests.plus(NumberRanges.of(volume));
+            } else {
+                withoutProofs = withoutProofs.plus(NumberRanges.of(volume));
+            }
+            hasLacked |= !lacking().isEmpty();
+        }
     }
 
     private NumberRanges closeThrough(long sealedHeight) {

@@ -1,13 +1,16 @@
 package granary.storage.pack;
 
 import granary.protocol.chain.BlockHeader;
-import granary.protocol.genesis.Epoch;
+import granary.protocol.follow.BlockDescent;
 import granary.protocol.genesis.Peer;
 import granary.protocol.message.ChainMessage;
+import granary.protocol.message.StorageMessage;
 import granary.protocol.port.Disk;
 import granary.protocol.port.Host;
 import granary.protocol.port.NodeIdentity;
 import granary.protocol.port.Writes;
+import granary.protocol.stripe.StripeReader;
+import granary.protocol.verify.Verifier;
 import granary.protocol.volume.BackgroundPace;
 import granary.protocol.volume.FileScrubber;
 import granary.protocol.volume.RepairProgress;
@@ -81,6 +84,7 @@ public final class VolumePacker {
                 packs,
                 new BlockDescent(identity, host),
                 peers,
+                new StripeRebuilder(identity.verifier(), host, packs),
                 new PackingPace(identity.genesis(), catalogue, host));
         sweeper = new PackedPieceSweeper(host, disk, packs, catalogue, index);
         progress = new RepairProgress(host, "volumes");
@@ -88,8 +92,8 @@ public final class VolumePacker {
                 host,
                 pace,
                 disk,
-                new PackInventory(packs.network, packs.seat, catalogue::closed, _ -> true),
-                (name, flaw) -> catalogue.report(name.number(), flaw));
+                new PackInventory(packs.network, packs.seat, catalogue::closed, _ -> true, catalogue::firstWith),
+                catalogue::report);
     }
 
     /** Call this when the node starts, and whenever a volume may have closed. A ledger without one needs no timer. */
@@ -104,16 +108,29 @@ public final class VolumePacker {
         }
     }
 
-    public void enter(Epoch next) {
-        parts.blocks().enter(next);
+    public void enter(Verifier next) {
+        parts.blocks().enter(next.epoch());
+        parts.stripes().enter(next);
+        if (!parts.packs().haveManifests()
+                && StripeReader.prunableAfterMillis(next.epoch()).isPresent()) {
+            catalogue.requireManifests();
+        }
     }
 
     public void connected(Peer peer) {
         parts.blocks().connected(peer);
+        parts.stripes().connected(peer);
     }
 
     public void receive(Peer sender, ChainMessage.Ancestors answer) {
         parts.blocks().receive(sender, answer);
+    }
+
+    public void receive(Peer sender, StorageMessage.PiecesAnswer answer) {
+        parts.stripes().receive(sender, answer);
+        if (answer instanceof StorageMessage.ShardPart part) {
+            parts.blocks().receive(sender, part);
+        }
     }
 
     /** Whether the node has checked all its files since it started. */
@@ -136,6 +153,8 @@ public final class VolumePacker {
                 || (lastOutcome != PackWriter.Outcome.DONE
                         && !catalogue.unpacked().isEmpty())) {
             words.add("has " + catalogue.unpacked().size() + " of its volumes left to pack");
+        } else if (!catalogue.withoutManifests().isEmpty()) {
+            words.add("has " + catalogue.withoutManifests().size() + " of its volumes left to compute manifests for");
         }
         if (!catalogue.wrong().isEmpty()) {
             words.add("the files of volume " + catalogue.wrong().last()
@@ -190,7 +209,12 @@ public final class VolumePacker {
         if (catalogue.toBuild().minus(postponed).isEmpty()) {
             postponed = NumberRanges.EMPTY;
         }
-        return catalogue.toBuild().minus(postponed).last();
+        NumberRanges urgent = catalogue
+                .lacking()
+                .plus(catalogue.unpacked())
+                .minus(catalogue.wrong())
+                .minus(postponed);
+        return (urgent.isEmpty() ? catalogue.toBuild().minus(postponed) : urgent).last();
     }
 
     private boolean isAnchorStale() {
@@ -202,6 +226,8 @@ public final class VolumePacker {
         long doneBlocks = build != null && lacking.contains(build.volume()) ? build.writtenBlocks() : 0;
         progress.update(lacking.size(), lacking.size() * parts.volumes().blocks() - doneBlocks);
         host.monitor().gauge("volumes_unpacked", catalogue.unpacked().size());
+        host.monitor()
+                .gauge("volumes_without_manifests", catalogue.withoutManifests().size());
     }
 
     /** After a jump, the sealed block may lie years above the volume. */
@@ -237,14 +263,22 @@ public final class VolumePacker {
     }
 
     private void onEnded(long volume, PackWriter.Outcome outcome) {
+        boolean madeManifests = build != null && build.makesManifests();
         build = null;
         busy = false;
         lastOutcome = outcome;
         if (outcome == PackWriter.Outcome.DONE && !isAnchorStale()) {
-            host.monitor().count(catalogue.unpacked().contains(volume) ? "volumes_packed" : "volumes_repaired", 1);
+            host.monitor()
+                    .count(
+                            catalogue.unpacked().contains(volume)
+                                    ? "volumes_packed"
+                                    : catalogue.lacking().contains(volume)
+                                            ? "volumes_repaired"
+                                            : "volumes_given_manifests",
+                            1);
             retryMillis = LEAST_RETRY_MILLIS;
             PackInventory.namesOf(volume).forEach(scrubber::onReplaced);
-            catalogue.onPacked(volume);
+            catalogue.onPacked(volume, madeManifests);
             sweeper.sweepAround(volume);
         } else {
             host.monitor().count(outcome == PackWriter.Outcome.WRONG ? "alarm.wrong_file" : "packs_given_up", 1);

@@ -8,6 +8,9 @@
  *
  * <p>The {@code VolumeCatalogue} knows where each closed volume is, and the {@code VolumePacker} chooses the next one to build.
  * The {@code PackedPieceSweeper} then deletes from the database, and a {@code PackReader} serves from the files.
+ *
+ * <p>In a ledger that prunes, a volume has a third file, with its stripes' <b>manifests</b>. A {@code StripeRebuilder} then takes the
+ * place of the {@code PieceSource}: it rebuilds every stripe whole, and computes this seat's share and the manifest from it.
  */
 @NullMarked
 package granary.storage.pack;

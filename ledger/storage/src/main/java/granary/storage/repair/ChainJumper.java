@@ -2,14 +2,16 @@ package granary.storage.repair;
 
 import granary.protocol.chain.Block;
 import granary.protocol.chain.BlockHeader;
+import granary.protocol.follow.BlockDescent;
 import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.Peer;
 import granary.protocol.genesis.Volumes;
 import granary.protocol.message.ChainMessage;
+import granary.protocol.message.StorageMessage;
 import granary.protocol.port.Host;
 import granary.protocol.port.NodeIdentity;
 import granary.protocol.state.Attestation;
-import granary.storage.pack.BlockDescent;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -50,6 +52,10 @@ final class ChainJumper {
 
     void receive(NodeId sender, ChainMessage.Ancestors answer) {
         blocks.receive(sender, answer);
+    }
+
+    void receive(Peer sender, StorageMessage.ShardPart part) {
+        blocks.receive(sender, part);
     }
 
     boolean wantsSeal(BlockHeader tip) {

@@ -5,7 +5,9 @@ import granary.protocol.chain.BlockHeader;
 import granary.protocol.chain.ChainSegment;
 import granary.protocol.follow.ChainFollower;
 import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.Peer;
 import granary.protocol.message.ChainMessage;
+import granary.protocol.message.StorageMessage;
 import granary.protocol.port.Disk;
 import granary.protocol.port.Host;
 import granary.protocol.port.NodeIdentity;
@@ -109,6 +111,10 @@ public final class RetentionTracker {
 
     public void onAncestors(NodeId sender, ChainMessage.Ancestors answer) {
         jumper.receive(sender, answer);
+    }
+
+    public void onShard(Peer sender, StorageMessage.ShardPart part) {
+        jumper.receive(sender, part);
     }
 
     public void receive(NodeId orderer, ChainMessage message) {

@@ -100,6 +100,15 @@ public final class VolumeRepairer implements PieceSource {
     }
 
     @Override
+    public void whenUncrowded(long bytes, Runnable begin) {
+        if (host.workers().isCrowded()) {
+            whenAffordable(Math.clamp(bytes, 0, Integer.MAX_VALUE), false, begin);
+        } else {
+            calls.host().clock().after(0, begin);
+        }
+    }
+
+    @Override
     public void cancelAll() {
         calls.close();
         calls = new HostScope(host);

@@ -4,6 +4,7 @@ import granary.protocol.batch.Piece;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
 import granary.protocol.limit.PeerRate;
+import granary.protocol.message.StorageMessage;
 import granary.protocol.message.StorageMessage.PieceRequest;
 import granary.protocol.message.StorageMessage.Pieces;
 import granary.protocol.message.StorageMessage.PiecesAnswer;
@@ -56,8 +57,14 @@ public final class PieceServer {
     /** Each piece in such a request costs this much beyond its bytes. */
     private static final int STRIPE_PIECE_COST_BYTES = 512;
 
-    /** The queues of one kind of reader, for the pieces of one batch and of many. They share a rate. */
-    private record Readers(Responder<BatchKey> ofOne, Responder<StripeRequest> ofMany) {}
+    /** The requests for shards that one reader may have waiting for the disk. */
+    private static final int MAX_SHARDS_WAITING_EACH = 8;
+
+    /** The queues of one kind of reader, for the pieces of one batch and of many, and for shards. They share a rate. */
+    private record Readers(
+            Responder<BatchKey> ofOne,
+            Responder<StripeRequest> ofMany,
+            Responder<StorageMessage.ShardRequest> ofShards) {}
 
     private final NodeId self;
     private final Host host;
@@ -70,7 +77,7 @@ public final class PieceServer {
     private final Readers replayers;
 
     private final Readers repairers;
-    private final Responder<BatchKey> members;
+    private final Readers members;
 
     /**
      * A reader needs at most a twentieth of its rate from one node. So these limits allow an executor 320 MB of batches
@@ -102,22 +109,27 @@ public final class PieceServer {
                         new Reads<>(
                                 this::readStripe,
                                 (request, millis) ->
-                                        new StripePieces(request.request(), Collections.emptySortedMap(), millis))));
+                                        new StripePieces(request.request(), Collections.emptySortedMap(), millis))),
+                new Responder<>(
+                        host,
+                        new Responder.Limits(Priority.CATCHING_UP, rate, MAX_SHARDS_WAITING_EACH, STRIPES_PER_TASK),
+                        syncsAreWaiting,
+                        new Reads<>(
+                                PieceServer::readShard,
+                                (request, millis) -> StorageMessage.ShardPart.none(request.request(), millis))));
         var executorsRate = new PieceReadRates(host.clock(), scale * 16_000_000, scale * 64_000_000);
         executors = readers.apply(Priority.LIVE, executorsRate);
         replayers = readers.apply(Priority.CATCHING_UP, executorsRate);
         repairers = readers.apply(
                 Priority.CATCHING_UP, new PieceReadRates(host.clock(), scale * 8_000_000, scale * 96_000_000));
-        members = responder(
-                Priority.CATCHING_UP,
-                new PieceReadRates(host.clock(), scale * 8_000_000, scale * 24_000_000),
-                syncsAreWaiting);
+        members = readers.apply(
+                Priority.CATCHING_UP, new PieceReadRates(host.clock(), scale * 8_000_000, scale * 24_000_000));
     }
 
     public void onRequest(Peer reader, PieceRequest request) {
         var key = new BatchKey(request.expiryMillis(), request.batch());
         switch (Direction.End.of(reader)) {
-            case MEMBER -> serve(members, reader, key);
+            case MEMBER -> serve(members.ofOne(), reader, key);
             case HOLDER, EXECUTOR -> serve(kindOf(reader, request).ofOne(), reader, key);
             case ORDERER, OUTSIDER -> host.monitor().blame(reader, Fault.UNEXPECTED_MESSAGE);
         }
@@ -129,6 +141,25 @@ public final class PieceServer {
         cachedStripe(request)
                 .ifPresentOrElse(
                         reply -> responder.submit(reader, request, reply), () -> responder.submit(reader, request));
+    }
+
+    /** Links carry such a request from anybody but orderers. */
+    public void onRequest(Peer reader, StorageMessage.ShardRequest request) {
+        Readers kind = switch (Direction.End.of(reader)) {
+            case HOLDER -> repairers;
+            case EXECUTOR -> replayers;
+            case MEMBER, ORDERER, OUTSIDER -> members;
+        };
+        kind.ofShards().submit(reader, request);
+    }
+
+    /** Runs as a task. */
+    private static Reply readShard(Asked<StorageMessage.ShardRequest> asked, PackReader packed) {
+        long request = asked.request().request();
+        List<StorageMessage.ShardPart> parts = packed.shard(asked.request())
+                .map(shard -> shard.inParts(request))
+                .orElse(List.of(StorageMessage.ShardPart.none(request, 0)));
+        return new Reply(parts, (long) REQUEST_COST_BYTES + parts.getFirst().totalBytes());
     }
 
     private Optional<Reply> cachedStripe(StripeRequest request) {

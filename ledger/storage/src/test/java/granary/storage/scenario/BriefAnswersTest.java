@@ -1,9 +1,9 @@
 package granary.storage.scenario;
 
 import granary.protocol.certificate.AvailabilityCertificate;
+import granary.protocol.follow.BlockDescent;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.message.ChainMessage;
-import granary.storage.pack.BlockDescent;
 import granary.testbed.sim.NetworkSize;
 import granary.testbed.sim.ScriptedChain;
 import granary.testbed.sim.ScriptedMachine;

@@ -15,6 +15,7 @@ import granary.protocol.charter.AmendmentRefusal;
 import granary.protocol.charter.Ready;
 import granary.protocol.charter.ReadySignatures;
 import granary.protocol.charter.SignedAddress;
+import granary.protocol.codec.Bytes;
 import granary.protocol.crypto.CommitteeSignatures;
 import granary.protocol.crypto.Hash;
 import granary.protocol.evidence.Evidence;
@@ -175,6 +176,9 @@ final class Recording implements Observer {
                 new StorageMessage.Repairing(),
                 new StorageMessage.SealRequest(),
                 new StorageMessage.DeferAcknowledgements(true),
+                new StorageMessage.ShardRequest(7, 9, true, true),
+                new StorageMessage.ShardPart(7, 1, 4, Bytes.wrap(new byte[] {1, 2}), 3),
+                new StorageMessage.ReadBack(5, 4),
                 new StorageMessage.WantForwarding(false),
                 new StorageMessage.Sealed(outcomes.seal()),
                 new OrderingMessage.ProposalPiece(

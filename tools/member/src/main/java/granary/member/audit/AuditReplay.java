@@ -13,6 +13,7 @@ import granary.protocol.chain.Block;
 import granary.protocol.chain.BlockHeader;
 import granary.protocol.chain.ChainSegment;
 import granary.protocol.crypto.Hash;
+import granary.protocol.follow.BlockDescent;
 import granary.protocol.follow.ChainFollower;
 import granary.protocol.follow.PieceFetcher;
 import granary.protocol.genesis.Epoch;
@@ -30,11 +31,9 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -75,10 +74,11 @@ public final class AuditReplay implements Machine {
     private final Consumer<ExecutedBlock> observer;
     private final Consumer<Replayed> replayed;
     private final ChainFollower chain;
+    private final BlockDescent prunedBlocks;
     private final PieceFetcher pieces;
     private final Deque<Waiting> blocks = new ArrayDeque<>();
     private final Deque<Slot> unopened = new ArrayDeque<>();
-    private final Set<Hash> fetching = new HashSet<>();
+    private final Map<Hash, BlockHeader> fetching = new HashMap<>();
     private Verifier verifier;
     private int batchesAhead;
     private long bytesAhead;
@@ -105,7 +105,9 @@ public final class AuditReplay implements Machine {
         this.replayed = replayed;
         chain = new ChainFollower(
                 verifier, host, ChainFollower.Pace.PATIENT, ledger.head().header(), this::follow);
+        prunedBlocks = chain.readPacks(verifier);
         pieces = PieceFetcher.patient(verifier, host);
+        pieces.readPacks(fetching::get);
     }
 
     public void runTo(long height) {
@@ -148,13 +150,19 @@ public final class AuditReplay implements Machine {
     public void connected(Peer peer) {
         if (peer instanceof NodeId node) {
             chain.connected(node);
+            prunedBlocks.connected(node);
             pieces.connected(node);
         }
     }
 
     @Override
     public void receive(Peer sender, Message message) {
-        if (sender instanceof NodeId node && message instanceof ChainMessage answer) {
+        if (message instanceof ChainMessage.Ancestors answer) {
+            prunedBlocks.receive(sender, answer);
+        } else if (message instanceof StorageMessage.ShardPart part) {
+            prunedBlocks.receive(sender, part);
+            pieces.receive(sender, part);
+        } else if (sender instanceof NodeId node && message instanceof ChainMessage answer) {
             chain.receive(node, answer);
         } else if (message instanceof StorageMessage.Pieces answer) {
             pieces.receive(sender, answer);
@@ -191,7 +199,10 @@ public final class AuditReplay implements Machine {
                 && wave.size() < BATCHES_PER_WAVE
                 && batchesAhead + BATCHES_PER_WAVE <= MAX_BATCHES_AHEAD
                 && bytesAhead < MAX_BYTES_AHEAD
-                && fetching.add(unopened.getFirst().batch.id())) {
+                && fetching.putIfAbsent(
+                                unopened.getFirst().batch.id(),
+                                unopened.getFirst().block.header())
+                        == null) {
             wave.add(unopened.removeFirst());
             bytesAhead += wave.getLast().batch.header().length();
         }

@@ -26,17 +26,19 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Corrupts its own piece whenever it serves or forwards it, and corrupts half of its signatures. It leaves the other
- * half valid, so that readers ask it first.
+ * half valid, so that readers ask it first. It forges its shards, and claims to have read every volume back.
  */
 public final class CorruptingHolder extends ByzantineBehaviour {
     /** Long enough for the neighbour to have its piece. */
     private static final long BORROW_AFTER_MILLIS = 10;
 
     private final BoundedCache<Hash, Piece> borrowed = new BoundedCache<>(16);
+    private final ShardForger shards;
     private @Nullable Piece previous;
 
     public CorruptingHolder(AdversaryContext context) {
         super(context);
+        shards = new ShardForger(context.genesis().piecesNeeded());
     }
 
     @Override
@@ -68,6 +70,16 @@ public final class CorruptingHolder extends ByzantineBehaviour {
                         spoilt.lastKey(),
                         new Piece(last.index(), Forgery.altered(last.data(), context.random()), last.path()));
                 context.send(to, new StorageMessage.StripePieces(request, spoilt, 0));
+            }
+            case StorageMessage.ShardPart part
+            when part.totalBytes() > 0 && spoilsPieces() -> {
+                context.told();
+                shards.instead(part).forEach(forged -> context.send(to, forged));
+            }
+            case StorageMessage.ReadBack _
+            when spoilsPieces() -> {
+                context.told();
+                context.send(to, new StorageMessage.ReadBack(Long.MAX_VALUE, Long.MAX_VALUE));
             }
             case Forwarded(List<Store> stores)
             when spoilsPieces() -> {

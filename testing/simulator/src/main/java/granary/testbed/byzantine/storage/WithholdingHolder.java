@@ -3,6 +3,7 @@ package granary.testbed.byzantine.storage;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
 import granary.protocol.message.Message;
+import granary.protocol.message.StorageMessage;
 import granary.protocol.message.StorageMessage.Acknowledged;
 import granary.protocol.message.StorageMessage.Forwarded;
 import granary.protocol.message.StorageMessage.PieceRequest;
@@ -47,6 +48,8 @@ public final class WithholdingHolder extends ByzantineBehaviour {
             withhold(sender, new Pieces(request.batch(), List.of()));
         } else if (message instanceof StripeRequest request && !servesLate()) {
             withhold(sender, new StripePieces(request.request(), Collections.emptySortedMap(), 0));
+        } else if (message instanceof StorageMessage.ShardRequest request && !servesLate()) {
+            withhold(sender, StorageMessage.ShardPart.none(request.request(), 0));
         } else {
             context.deliver(sender, message);
         }
@@ -71,7 +74,7 @@ public final class WithholdingHolder extends ByzantineBehaviour {
                 context.sendAfter(
                         Math.min((nowMillis - sinceMillis) / RAMP, context.share(MAX_LATE_MILLIS)), to, message);
             }
-            case PiecesAnswer _, Forwarded _ -> context.told();
+            case PiecesAnswer _, Forwarded _, StorageMessage.ReadBack _ -> context.told();
             case Acknowledged _
             when context.variant(context.wallMillis() / TURN_MILLIS, AUDIENCES) == LieVariant.SOME_ORDERERS -> {
                 context.told();

@@ -24,6 +24,7 @@ public final class Checkers {
     private final ReferenceExecution model;
     private final OrderedCertificates ordered;
     private final PackedHistory packs;
+    private final PrunedHistory pruned;
     private final KeptPieces pieces;
     private final HonestRoots roots;
     private final RightAnswers answers;
@@ -37,7 +38,8 @@ public final class Checkers {
         chain = ordering.chain;
         ordered = ordering.ordered;
         model = new ReferenceExecution(world.genesis(), world.keys().accounts());
-        packs = new PackedHistory(world, chain);
+        packs = new PackedHistory(world, chain, batches);
+        pruned = new PrunedHistory(world, chain::block);
         pieces = new KeptPieces(world, ordering.disks, batches, ordered, chain, packs);
         roots = new HonestRoots(chain, model);
         answers = new RightAnswers(world::verifier, chain, model, roots);
@@ -58,6 +60,7 @@ public final class Checkers {
                         .toList()));
         List.of(
                         packs,
+                        pruned,
                         pieces,
                         forks,
                         new HonestWords(),
@@ -73,6 +76,10 @@ public final class Checkers {
 
     public PackedHistory packs() {
         return packs;
+    }
+
+    public PrunedHistory pruned() {
+        return pruned;
     }
 
     public NoticedForks forks() {

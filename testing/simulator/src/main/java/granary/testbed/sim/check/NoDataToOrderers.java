@@ -32,6 +32,7 @@ final class NoDataToOrderers implements Observer {
                 || message instanceof StorageMessage.Forwarded
                 || message instanceof StorageMessage.Pieces
                 || message instanceof StorageMessage.StripePieces
+                || message instanceof StorageMessage.ShardPart
                 || message instanceof OperatorMessage.EvidenceItem(long _, Evidence.VoidBatch _);
     }
 }

@@ -37,6 +37,7 @@ import org.jspecify.annotations.Nullable;
 public final class PackedHistory implements Observer {
     private static final String PACK = "packs";
     private static final String PROOFS = "proofs";
+    private static final String MANIFESTS = "manifests";
 
     /** A stripe's lowest height, and a seat's piece of its blocks, which have so many bytes. */
     private record BlocksPiece(long firstHeight, int bytes, Bytes piece) {}
@@ -47,12 +48,14 @@ public final class PackedHistory implements Observer {
 
     private final SimWorld world;
     private final OneChain chain;
+    private final DispersedBatches dispersed;
     private final Volumes volumes;
     private final BatchCode code;
     private final ReedSolomon blocksCode;
     private final Map<SimNode, Map<Long, Parsed>> parsed = new HashMap<>();
 
-    PackedHistory(SimWorld world, OneChain chain) {
+    PackedHistory(SimWorld world, OneChain chain, DispersedBatches dispersed) {
+        this.dispersed = dispersed;
         this.world = world;
         this.chain = chain;
         volumes = world.genesis().volumes();
@@ -165,7 +168,7 @@ public final class PackedHistory implements Observer {
 
     private Optional<Pack> packOf(SimNode node, long volume) {
         return parse(node, volume)
-                .filter(_ -> Stream.of(PACK, PROOFS)
+                .filter(_ -> Stream.of(PACK, kindOfProofs(node, volume))
                         .allMatch(kind -> Objects.requireNonNull(file(node, kind, volume))
                                 .rotten()
                                 .isEmpty()));
@@ -173,7 +176,8 @@ public final class PackedHistory implements Observer {
 
     private Optional<Pack> parse(SimNode node, long volume) {
         SimFiles.Contents pack = file(node, PACK, volume);
-        SimFiles.Contents proofs = file(node, PROOFS, volume);
+        String kind = kindOfProofs(node, volume);
+        SimFiles.Contents proofs = file(node, kind, volume);
         if (pack == null || proofs == null) {
             return Optional.empty();
         }
@@ -187,9 +191,16 @@ public final class PackedHistory implements Observer {
                                 : new Parsed(
                                         pack.bytes(),
                                         proofs.bytes(),
-                                        parse(
-                                                pack.bytes().array(),
-                                                proofs.bytes().array())))
+                                        kind.equals(PROOFS)
+                                                ? parse(
+                                                        pack.bytes().array(),
+                                                        proofs.bytes().array())
+                                                : withPaths(
+                                                        node,
+                                                        ManifestedVolume.of(
+                                                                pack.bytes().array(),
+                                                                proofs.bytes().array(),
+                                                                code.piecesNeeded()))))
                 .pack());
     }
 
@@ -226,6 +237,37 @@ public final class PackedHistory implements Observer {
             }
         }
         return new Pack(last, stripes, pieces);
+    }
+
+    /** A piece whose path has been pruned counts if it is the one that was dispersed. */
+    private Pack withPaths(SimNode node, ManifestedVolume volume) {
+        var stripes = new ArrayList<BlocksPiece>();
+        var pieces = new HashMap<Hash, List<Piece>>();
+        long above = volume.last().height() + 1;
+        for (ManifestedVolume.StripeShard stripe : volume.stripes()) {
+            var shard = new LayoutReader(stripe.shard().array());
+            stripes.add(new BlocksPiece(
+                    stripe.firstHeight(),
+                    stripe.blocksBytes(),
+                    Bytes.wrap(shard.raw(blocksCode.pieceLength(stripe.blocksBytes())))));
+            pieces.putAll(stripe.oddPieces());
+            for (long height = stripe.firstHeight(); height < above; height++) {
+                for (BatchHeader header : chain.block(height).batches()) {
+                    var data = Bytes.wrap(shard.raw(code.pieceLength(header)));
+                    pieces.computeIfAbsent(
+                            header.id(),
+                            batch -> Stream.ofNullable(dispersed.pieceFor(node.id(), batch))
+                                    .filter(truth -> truth.data().equals(data))
+                                    .toList());
+                }
+            }
+            above = stripe.firstHeight();
+        }
+        return new Pack(volume.last(), stripes, pieces);
+    }
+
+    private static String kindOfProofs(SimNode node, long volume) {
+        return file(node, PROOFS, volume) == null ? MANIFESTS : PROOFS;
     }
 
     private static SimFiles.@Nullable Contents file(SimNode node, String kind, long volume) {

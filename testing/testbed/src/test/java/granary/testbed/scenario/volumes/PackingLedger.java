@@ -21,7 +21,11 @@ final class PackingLedger {
     private final PackedHistory packs;
 
     PackingLedger(long seed, NetworkSize size) {
-        ledger = new Simulation(seed, new TestGenesis(size).withVolumeBlocks(VOLUME_BLOCKS))
+        this(seed, new TestGenesis(size));
+    }
+
+    PackingLedger(long seed, TestGenesis genesis) {
+        ledger = new Simulation(seed, genesis.withVolumeBlocks(VOLUME_BLOCKS))
                 .start()
                 .awaitReady();
         world = ledger.world();
@@ -57,6 +61,16 @@ final class PackingLedger {
                 .limit(world.genesis().piecesNeeded())
                 .toList();
         assertThat(packs.rebuildFrom(some, awaitPacked(some))).isPositive();
+    }
+
+    /** Waits until the packs have the only pieces. The restart empties the caches, which would still serve them. */
+    void awaitSwept() {
+        world.pollUntil(
+                () -> "empty databases",
+                () -> ledger.storage().stream().allMatch(holder -> piecesInDatabase(holder) == 0));
+        awaitPacked(ledger.storage());
+        ledger.storage().forEach(SimNode::restart);
+        ledger.awaitReady();
     }
 
     static int piecesInDatabase(SimNode node) {

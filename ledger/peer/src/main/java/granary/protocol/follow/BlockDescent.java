@@ -1,4 +1,4 @@
-package granary.storage.pack;
+package granary.protocol.follow;
 
 import granary.protocol.chain.Block;
 import granary.protocol.chain.BlockHeader;
@@ -8,6 +8,7 @@ import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
 import granary.protocol.message.ChainMessage;
+import granary.protocol.message.StorageMessage;
 import granary.protocol.port.Host;
 import granary.protocol.port.NodeIdentity;
 import granary.protocol.request.OpenRequest;
@@ -15,14 +16,19 @@ import granary.protocol.request.Priority;
 import granary.protocol.request.Request;
 import granary.protocol.request.RequestPolicy;
 import granary.protocol.request.Requester;
+import granary.protocol.stripe.DecodedStripe;
+import granary.protocol.stripe.StripeReader;
+import granary.protocol.verify.Verifier;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Fetches final blocks downwards from one whose digest is known. Their hashes alone prove them, so no signature is checked, and
- * it does not matter whose keys have retired. Orderers are asked, and executors when those fail.
+ * it does not matter whose keys have retired. Orderers are asked, and executors when those fail. In a ledger that prunes, the holders'
+ * packs are read as well after a timeout, and are then read first for as long as they have the blocks.
  */
 public final class BlockDescent {
     /** The shortest wait for old blocks before another node is asked. */
@@ -43,14 +49,21 @@ public final class BlockDescent {
 
     private final Host host;
     private final Requester requester;
+    private final StripeReader stripes;
     private Epoch epoch;
+    private boolean packsFirst;
     private int turn;
     private @Nullable Fetch fetch;
 
     public BlockDescent(NodeIdentity identity, Host host) {
+        this(identity.verifier(), host, identity.self().index());
+    }
+
+    BlockDescent(Verifier verifier, Host host, int firstTurn) {
         this.host = host;
-        epoch = identity.epoch();
-        turn = identity.self().index();
+        epoch = verifier.epoch();
+        turn = firstTurn;
+        stripes = new StripeReader(verifier, host);
         requester = new Requester(
                 host,
                 RequestPolicy.of(Priority.CATCHING_UP, MIN_TIMEOUT_MILLIS, MAX_TIMEOUT_MILLIS, MAX_TIMEOUT_MILLIS / 4),
@@ -60,26 +73,33 @@ public final class BlockDescent {
     public void enter(Epoch next) {
         epoch = next;
         requester.enterEpoch(next.ordering().size());
+        stripes.enter(next);
     }
 
     public void connected(Peer peer) {
         requester.connected(peer);
+        stripes.connected(peer);
     }
 
     /**
-     * Fetches the anchor's block and about a megabyte of those below it, but none below the lowest height. They come lowest first.
+     * Fetches the anchor's block and about a megabyte or a stripe of those below it, but none below the lowest height. They come lowest first.
      * A second fetch replaces the first.
      */
     public void fetch(Anchor anchor, long lowestHeight, Consumer<List<Block>> done) {
         cancel();
         fetch = new Fetch(anchor, lowestHeight, done);
         turn++;
-        fetch.open.start();
+        if (packsFirst) {
+            fetch.readPacks();
+        } else {
+            fetch.askServers();
+        }
     }
 
     public void cancel() {
         if (fetch != null) {
             fetch.open.cancel();
+            fetch.cancelRead.run();
             fetch = null;
         }
     }
@@ -93,13 +113,20 @@ public final class BlockDescent {
         }
     }
 
-    private final class Fetch implements Request {
+    public void receive(Peer sender, StorageMessage.ShardPart part) {
+        stripes.receive(sender, part);
+    }
+
+    private final class Fetch implements Request, StripeReader.Listener<List<Block>> {
         private final Anchor anchor;
         private final long lowestHeight;
         private final Consumer<List<Block>> done;
         private final OpenRequest open = requester.open(this);
         private final long beganMillis = host.clock().steadyMillis();
         private List<Block> longest = List.of();
+        private Runnable cancelRead = () -> {};
+        private boolean asksServers;
+        private boolean readsPacks;
 
         Fetch(Anchor anchor, long lowestHeight, Consumer<List<Block>> done) {
             this.anchor = anchor;
@@ -137,6 +164,42 @@ public final class BlockDescent {
             if (!longest.isEmpty()
                     && (!open.awaitsAny() || host.clock().steadyMillis() - beganMillis >= BRIEF_WAIT_MILLIS)) {
                 finish();
+            } else if (StripeReader.prunableAfterMillis(epoch).isPresent()) {
+                readPacks();
+            }
+        }
+
+        @Override
+        public Optional<List<Block>> check(DecodedStripe stripe) {
+            return Optional.of(stripe.blocks().stream()
+                            .filter(block -> block.height() >= lowestHeight && block.height() <= anchor.height())
+                            .toList())
+                    .filter(blocks -> !blocks.isEmpty());
+        }
+
+        @Override
+        public void found(List<Block> blocks) {
+            cancel();
+            packsFirst = true;
+            done.accept(blocks);
+        }
+
+        @Override
+        public void doubted() {
+            askServers();
+        }
+
+        void askServers() {
+            if (!asksServers) {
+                asksServers = true;
+                open.start();
+            }
+        }
+
+        void readPacks() {
+            if (!readsPacks) {
+                readsPacks = true;
+                cancelRead = stripes.read(anchor.height(), anchor.digest(), true, this);
             }
         }
 
@@ -172,7 +235,8 @@ public final class BlockDescent {
 
         private void finish() {
             open.finish();
-            fetch = null;
+            cancel();
+            packsFirst = false;
             done.accept(longest);
         }
     }
