@@ -45,6 +45,7 @@ abstract class GatewayFixture {
     static final long OPENING = 1_000_000;
     static final String TRANSFERS = "/v1/transfers";
     static final String BULK = "/v1/transfers/bulk";
+    static final String OPERATIONS_BULK = "/v1/operations/bulk";
 
     LocalNetwork network;
     Verifier verifier;
@@ -177,8 +178,12 @@ abstract class GatewayFixture {
 
     /** The caller gives up while the ledger is halted, and the bulk's opening is saved afterwards. */
     void openWithoutPaying(GatewayCaller caller, String key, String orders) {
+        openWithoutPaying(caller, BULK, key, orders);
+    }
+
+    void openWithoutPaying(GatewayCaller caller, String route, String key, String orders) {
         GatewayCaller.Reply reply = whileHalted(
-                () -> caller.signedUntilSent(BULK + "?wait=2", key, orders).join());
+                () -> caller.signedUntilSent(route + "?wait=2", key, orders).join());
         assertThat(reply.status()).as(reply.text()).isEqualTo(202);
         while (caller.getWithToken("/v1/keys/" + key).status() == 404) {
             Thread.onSpinWait();

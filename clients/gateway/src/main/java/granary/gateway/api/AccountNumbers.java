@@ -106,7 +106,7 @@ final class AccountNumbers {
         return number;
     }
 
-    private static boolean isOpening(JsonNode operation) {
+    static boolean isOpening(JsonNode operation) {
         return operation.path("type").asString("").equals("open-account");
     }
 }

@@ -44,7 +44,11 @@ public record GatewayServices(
     }
 
     ProofBundle proofBundle(ApiCall call) {
-        ProofBundle whole = ProofBundle.from(genesis(), client, call::timeLeft);
+        return forToken(ProofBundle.from(genesis(), client, call::timeLeft), call);
+    }
+
+    /** Returns a bundle that reads from the whole one, as far as the caller's token may. */
+    ProofBundle forToken(ProofBundle whole, ApiCall call) {
         // An error about a return tells of the entry, so the token must be one that may read it.
         return new ProofBundle(
                 genesis(),

@@ -171,8 +171,8 @@ final class KeyedPayment {
             if (answers.get(place) instanceof KeyAnswer.Unknown) {
                 throw Problem.SIGNER_UNAVAILABLE.because(
                         ("the bulk has begun, but this gateway cannot sign all of it. GET /v1/keys/{key} shows what is left, and DELETE"
-                                        + " cancels that. transfers[%d]: %s")
-                                .formatted(place, lack));
+                                        + " cancels that. %s")
+                                .formatted(lack));
             }
         });
         return answers.stream().map(KeyOutcome::of).toList();

@@ -1,21 +1,16 @@
 package granary.gateway.api;
 
 import granary.client.keys.TimedSigning;
-import granary.client.trade.Draft;
 import granary.client.trade.OperationJson;
 import granary.client.trade.ProofBundle;
-import granary.gateway.access.ConsentRight;
-import granary.gateway.access.SpendingTotal;
 import granary.gateway.http.ApiCall;
 import granary.gateway.http.RequestFields;
 import granary.gateway.keys.KeyChain;
-import granary.protocol.crypto.Signer;
 import granary.protocol.keys.Claim;
 import granary.protocol.keys.PaymentKey;
 import granary.protocol.register.Asset;
 import granary.protocol.register.RecordKey;
 import granary.protocol.transaction.Operation;
-import granary.protocol.transaction.Origins;
 import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionBody;
 import granary.protocol.transaction.TransactionId;
@@ -25,20 +20,15 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Operations that run together or not at all, as one transaction. */
 final class OperationsRequest implements PaymentRequest {
-    private static final Set<String> SIGNED_BY_ISSUER = Set.of(
-            "issue", "redeem", "set-restricted", "set-member-consent", "set-account-consent", "set-issuer-freeze");
-
     private final SigningMeans means;
     private final ApiCall call;
-    private final JsonNode json;
-    private final TransactionLabels labels;
+    private final OperationsOrder order;
     private final AccountNumbers.Reservation numbers;
     private final NumberClaims numberClaims;
 
@@ -47,8 +37,7 @@ final class OperationsRequest implements PaymentRequest {
         this.call = call;
         this.numbers = numbers;
         numberClaims = new NumberClaims(means.services().requestKeys(), call);
-        labels = TransactionLabels.of(fields);
-        json = fields.list("operations");
+        order = OperationsOrder.read(fields);
     }
 
     @Override
@@ -63,7 +52,7 @@ final class OperationsRequest implements PaymentRequest {
 
     @Override
     public Optional<TransactionId> chosenId(int place) {
-        return labels.id();
+        return order.labels().id();
     }
 
     @Override
@@ -79,50 +68,30 @@ final class OperationsRequest implements PaymentRequest {
     /** Returns nothing if another gateway has just taken one of the chosen numbers. */
     private Optional<Transaction> trySigning(Stamp stamp) {
         ProofBundle proofBundle = means.services().proofBundle(call);
-        List<Operation> operations =
-                OperationJson.read(numbers.fillIn(json, proofBundle, numberClaims.ofOthers()), proofBundle);
-        Draft draft = Draft.of(
-                labels.id().orElse(stamp.id()),
-                operations,
-                labels.reference(),
-                labels.memo(),
-                proofBundle,
-                means.wallet(),
-                List.of());
-        var spending = new SpendingTotal(call.grant());
-        spending.add(draft.body(), draft.proofBundle());
-        List<Signer> signers = draft.signersIn(means.wallet());
-        ConsentRight.require(call.grant(), draft.body(), signers, proofBundle);
-        if (signers.size() < draft.body().signers().size()) {
-            // This throws, and names those who have not signed.
-            var _ = draft.signedBy(signers).transaction();
-        }
-        Claim charging = stamp.claim()
-                .withCharges(means.services()
-                        .dailyLimits(call)
-                        .chargesFor(spending.totals(), draft.body().id()));
-        Optional<Claim> claim = mayTakeOtherNumbers(operations, proofBundle)
-                ? numberClaims.secure(numbers.chosen()).map(guards -> yieldingNumbers(charging, guards))
-                : Optional.of(charging);
-        return claim.map(draft.body()::withClaim)
+        OperationsOrder.Allowed allowed = new OperationsOrder(
+                        numbers.fillIn(order.json(), proofBundle, numberClaims.ofOthers()), order.labels())
+                .check(means, call, proofBundle, stamp);
+        Optional<Claim> claim = mayTakeOtherNumbers(allowed.body().operations(), proofBundle)
+                ? numberClaims.secure(numbers.chosen()).map(guards -> yieldingNumbers(allowed.claim(), guards))
+                : Optional.of(allowed.claim());
+        return claim.map(allowed.body()::withClaim)
                 .map(body -> Transaction.signTogether(
-                                means.genesis(), List.of(body), TimedSigning.within(signers, call::timeLeft))
+                                means.genesis(), List.of(body), TimedSigning.within(allowed.signers(), call::timeLeft))
                         .getFirst());
     }
 
-    /** A hold's poster or releaser is not in the request, and neither is an asset's issuer. */
     @Override
     public boolean mayHaveOrigin(long origin) {
-        return Origins.member(origin, means.services().epoch()).isPresent()
-                || json.findValue("hold") != null
-                || json.findValuesAsString("type").stream().anyMatch(SIGNED_BY_ISSUER::contains)
-                || numbersNamed().anyMatch(number -> number == origin);
+        return order.mayHaveOrigin(origin, means.services().epoch());
     }
 
     @Override
     public boolean isDoneBy(List<TransactionBody> bodies) {
         TransactionBody body = bodies.getFirst();
-        if (bodies.size() != 1 || !labels.areThoseOf(body) || body.operations().size() != json.size()) {
+        JsonNode json = order.json();
+        if (bodies.size() != 1
+                || !order.labels().areThoseOf(body)
+                || body.operations().size() != json.size()) {
             return false;
         }
         JsonNode filled = json.deepCopy();
@@ -145,7 +114,7 @@ final class OperationsRequest implements PaymentRequest {
     private boolean mayTakeOtherNumbers(List<Operation> operations, ProofBundle proofBundle) {
         Set<Long> chosen = numbers.chosen();
         return !chosen.isEmpty()
-                && numbersNamed().noneMatch(chosen::contains)
+                && order.numbersNamed().noneMatch(chosen::contains)
                 && operations.stream().noneMatch(operation -> switch (operation) {
                     case Operation.OpenAccount opening ->
                         !chosen.contains(opening.account())
@@ -176,15 +145,6 @@ final class OperationsRequest implements PaymentRequest {
                         claim.fingerprint(),
                         claim.detail())
                 .withCharges(claim.charges());
-        return labels.id().isEmpty() ? KeyChain.passingOnIfNumberIsTaken(guarded) : guarded;
-    }
-
-    private LongStream numbersNamed() {
-        return json.valueStream()
-                .flatMap(JsonNode::propertyStream)
-                .filter(field -> !field.getKey().matches("member|threshold|scale|crop_year"))
-                .map(Map.Entry::getValue)
-                .filter(value -> value.isIntegralNumber() && value.canConvertToLong())
-                .mapToLong(JsonNode::longValue);
+        return order.labels().id().isEmpty() ? KeyChain.passingOnIfNumberIsTaken(guarded) : guarded;
     }
 }

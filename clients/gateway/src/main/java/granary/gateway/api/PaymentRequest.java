@@ -31,7 +31,7 @@ interface PaymentRequest {
         /** Ends the transfer for good, since the ledger or the route's owner shows that its route cannot carry it. */
         void refuse(int place);
 
-        /** Leaves the transfer to a gateway that has what this one lacks. */
+        /** Leaves the transaction to a gateway that has what this one lacks. The words name its place. */
         void leave(int place, String lack);
 
         /** Keeps the transfer until those that are signed now have run. */

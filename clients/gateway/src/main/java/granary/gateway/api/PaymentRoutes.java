@@ -4,6 +4,7 @@ import granary.client.interbank.RouteFile;
 import granary.client.keys.KeyView;
 import granary.client.keys.KeyedNote;
 import granary.client.sign.Wallet;
+import granary.gateway.access.Permission;
 import granary.gateway.http.ApiCall;
 import granary.gateway.http.ErrorMapper;
 import granary.gateway.http.IdempotencyKey;
@@ -25,6 +26,7 @@ import io.javalin.config.RoutesConfig;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -36,7 +38,10 @@ public final class PaymentRoutes implements RouteGroup {
     private static final int MAX_WITH_PROOFS = 1000;
     private static final int MIN_TRANSFER_BYTES = "{'from':0,'to':1,'amount':'1'},".length();
     private static final String NOT_AFTER = "not_after";
-    private static final String TRANSFERS = "transfers";
+    private static final int MIN_OPERATION_BYTES =
+            "{'type':'transfer','from':0,'to':1,'amount':'1','asset':'A@0'},".length();
+    private static final String TRANSFERS = TransfersRequest.TRANSFERS;
+    private static final String TRANSACTIONS = OperationsBulk.TRANSACTIONS;
 
     private final GatewayServices services;
     private final SigningMeans means;
@@ -55,7 +60,18 @@ public final class PaymentRoutes implements RouteGroup {
                 admission.admit(RequestClass.SIGNING, this::transfer, "wait", ApiCall.HANDOVERS, KeyVoucher.PARAMETER));
         routes.post(
                 "/v1/transfers/bulk",
-                admission.admitByLength(RequestClass.SMALL_BULK, RequestClass.BULK, this::bulk, "wait", "proofs"));
+                admission.admitBulk(
+                        Set.of(Permission.PAY),
+                        call -> bulk(call, TRANSFERS, list -> TransfersRequest.bulk(means, call, list)),
+                        "wait",
+                        "proofs"));
+        routes.post(
+                "/v1/operations/bulk",
+                admission.admitBulk(
+                        Permission.FOR_OPERATIONS,
+                        call -> bulk(call, TRANSACTIONS, list -> new OperationsBulk(means, call, list)),
+                        "wait",
+                        "proofs"));
         routes.post("/v1/operations", admission.admitOperations(this::operations, "wait", ApiCall.HANDOVERS));
     }
 
@@ -68,10 +84,7 @@ public final class PaymentRoutes implements RouteGroup {
     private void operations(ApiCall call) throws InterruptedException, TimeoutException {
         KeyOutcome outcome;
         try (AccountNumbers.Reservation numbers = accountNumbers.reservation()) {
-            outcome = pay(
-                            call,
-                            List.of("operations", "reference", "memo", "id"),
-                            fields -> new OperationsRequest(means, call, fields, numbers))
+            outcome = pay(call, OperationsOrder.FIELDS, fields -> new OperationsRequest(means, call, fields, numbers))
                     .outcomes()
                     .getFirst();
             numbers.endAs(outcome);
@@ -79,17 +92,20 @@ public final class PaymentRoutes implements RouteGroup {
         new KeyReport(services, call, call::idempotencyKey).answerPayment(outcome);
     }
 
-    private void bulk(ApiCall call) throws InterruptedException, TimeoutException {
+    private void bulk(ApiCall call, String field, Function<JsonNode, PaymentRequest> read)
+            throws InterruptedException, TimeoutException {
         boolean proofs = call.choice("proofs", "false", "true").equals("true");
-        RequestState state = pay(call, List.of(TRANSFERS), fields -> {
-            JsonNode transfers = fields.list(TRANSFERS);
+        RequestState state = pay(call, List.of(field), fields -> {
+            JsonNode items = fields.list(field);
             // A retry may ask for proofs that the first try did not. If they are too many they are left out, because an
             // error would suggest that nothing was sent.
-            if (transfers.size() > MAX_IN_BULK || (proofs && transfers.size() > MAX_WITH_PROOFS && isUnused(call))) {
-                throw Problem.TOO_LARGE.because("a request has at most %d transfers, or %d with proofs"
-                        .formatted(MAX_IN_BULK, MAX_WITH_PROOFS));
+            if (items.size() > MAX_IN_BULK || (proofs && items.size() > MAX_WITH_PROOFS && isUnused(call))) {
+                throw Problem.TOO_LARGE.because("a request has at most %d %s, or %d with proofs"
+                        .formatted(MAX_IN_BULK, field, MAX_WITH_PROOFS));
+            } else if (operationsIn(items) > MAX_IN_BULK) {
+                throw Problem.TOO_LARGE.because("a request has at most %d operations".formatted(MAX_IN_BULK));
             }
-            return TransfersRequest.bulk(means, call, transfers);
+            return read.apply(items);
         });
         var report = new KeyReport(services, call, call::idempotencyKey);
         if (state instanceof RequestState.Single(KeyOutcome.Withheld whole)) {
@@ -107,11 +123,12 @@ public final class PaymentRoutes implements RouteGroup {
             var _ = key.text();
         }
         List<String> names = Stream.concat(known.stream(), Stream.of(NOT_AFTER)).toList();
+        boolean bulk = known.contains(TRANSFERS) || known.contains(TRANSACTIONS);
         Fingerprint fingerprint = KeyedNote.NO_CONTENT;
         KeyedPayment payment;
         try {
-            RequestFields fields = known.contains(TRANSFERS)
-                    ? call.bodyInTurn(names, length -> mostMemoryForBulk(call, length))
+            RequestFields fields = bulk
+                    ? call.bodyInTurn(names, length -> mostMemoryForBulk(call, known.getFirst(), length))
                     : call.body(names);
             call.holdWithBody(memoryFor(call, fields.json()));
             // No body is valid for two routes, so the body alone tells one request from another.
@@ -121,7 +138,7 @@ public final class PaymentRoutes implements RouteGroup {
                     call,
                     read.apply(fields),
                     fingerprint,
-                    fields.has(TRANSFERS),
+                    bulk,
                     fields.optionalText(NOT_AFTER).map(time -> ApiCall.millis(NOT_AFTER, time, Instant::toEpochMilli)));
         } catch (RuntimeException failure) {
             ProblemException mistake = ErrorMapper.mistake(failure).orElseThrow(() -> failure);
@@ -154,21 +171,32 @@ public final class PaymentRoutes implements RouteGroup {
         return services.requestKeys().status(call.idempotencyKey(), call::timeLeft) instanceof RequestState.Unused;
     }
 
-    private static long mostMemoryForBulk(ApiCall call, int bodyBytes) {
-        int transfers = Math.min(bodyBytes / MIN_TRANSFER_BYTES, MAX_IN_BULK);
-        return Math.max(memoryFor(call, transfers, 0), memoryFor(call, Math.min(transfers, MAX_WITH_PROOFS), 0));
+    private static long mostMemoryForBulk(ApiCall call, String field, int bodyBytes) {
+        boolean ofTransfers = field.equals(TRANSFERS);
+        int items = Math.min(bodyBytes / (ofTransfers ? MIN_TRANSFER_BYTES : MIN_OPERATION_BYTES), MAX_IN_BULK);
+        int proofs = ofTransfers ? 0 : items;
+        return Math.max(memoryFor(call, items, proofs), memoryFor(call, Math.min(items, MAX_WITH_PROOFS), proofs));
     }
 
+    /** A single request keeps the proofs of two accounts for an operation. A bulk keeps only that of a hold or an asset. */
     private static long memoryFor(ApiCall call, JsonNode body) {
         return memoryFor(
                 call,
-                Math.min(body.path(TRANSFERS).size(), MAX_IN_BULK),
-                Math.min(body.path("operations").size(), TransactionBody.MAX_OPERATIONS));
+                Math.min(body.path(TRANSFERS).size() + body.path(TRANSACTIONS).size(), MAX_IN_BULK),
+                2 * Math.min(body.path(OperationsOrder.OPERATIONS).size(), TransactionBody.MAX_OPERATIONS)
+                        + Math.min(operationsIn(body.path(TRANSACTIONS)), MAX_IN_BULK));
     }
 
-    /** An operation names up to two accounts, and a proof in an answer is held as bytes, as text and as bytes again. */
-    private static long memoryFor(ApiCall call, int transfers, int operations) {
-        boolean proven = call.query("proofs").equals(Optional.of("true")) && transfers <= MAX_WITH_PROOFS;
-        return MemoryCosts.ofPayments(transfers, 2L * operations + (proven ? 3L * transfers : 0));
+    private static int operationsIn(JsonNode transactions) {
+        return transactions
+                .valueStream()
+                .mapToInt(each -> each.path(OperationsOrder.OPERATIONS).size())
+                .sum();
+    }
+
+    /** A proof in an answer is held as bytes, as text and as bytes again. */
+    private static long memoryFor(ApiCall call, int payments, int proofs) {
+        boolean proven = call.query("proofs").equals(Optional.of("true")) && payments <= MAX_WITH_PROOFS;
+        return MemoryCosts.ofPayments(payments, proofs + (proven ? 3L * payments : 0));
     }
 }

@@ -18,9 +18,7 @@ import granary.protocol.transaction.Operation;
 import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionBody;
 import granary.protocol.transaction.TransactionId;
-import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -39,6 +37,8 @@ import tools.jackson.databind.JsonNode;
 
 /** One transfer, or those of a bulk. A transfer goes by a route if the payee holds another bank's money. */
 final class TransfersRequest implements PaymentRequest {
+    static final String TRANSFERS = "transfers";
+
     private final SigningMeans means;
     private final ApiCall call;
     private final List<TransferOrder> orders;
@@ -64,19 +64,11 @@ final class TransfersRequest implements PaymentRequest {
     }
 
     static TransfersRequest bulk(SigningMeans means, ApiCall call, JsonNode transfers) {
-        var orders = new ArrayList<TransferOrder>();
-        var given = new HashSet<TransactionId>();
-        for (JsonNode json : transfers) {
-            try {
-                TransferOrder order = TransferOrder.read(new RequestFields(json, TransferOrder.FIELDS), call.grant());
-                if (order.labels().id().filter(id -> !given.add(id)).isPresent()) {
-                    throw Problem.BAD_REQUEST.because("an earlier transfer has the same id");
-                }
-                orders.add(order);
-            } catch (ProblemException | TradeException | MalformedException | NotGrantedException mistake) {
-                throw ErrorMapper.foreseen(mistake).orElseThrow().at(nameOf(orders.size()));
-            }
-        }
+        List<TransferOrder> orders = BulkItems.read(
+                TRANSFERS,
+                transfers,
+                json -> TransferOrder.read(new RequestFields(json, TransferOrder.FIELDS), call.grant()),
+                TransferOrder::labels);
         return new TransfersRequest(means, call, orders, true);
     }
 
@@ -286,7 +278,7 @@ final class TransfersRequest implements PaymentRequest {
                         && isRoutes(problem)
                         && begun.filter(rest -> rest.mayHaveTakenAnother(route)).isPresent());
         if (begun.isPresent() && local) {
-            places.forEach(place -> begun.get().leave(place, String.valueOf(problem.getMessage())));
+            places.forEach(place -> begun.get().leave(place, nameOf(place) + ": " + problem.getMessage()));
         } else if (begun.isPresent() && isRoutes(problem)) {
             places.forEach(begun.get()::refuse);
         } else {
@@ -323,6 +315,6 @@ final class TransfersRequest implements PaymentRequest {
     }
 
     private static String nameOf(int place) {
-        return "transfers[" + place + "]";
+        return BulkItems.nameOf(TRANSFERS, place);
     }
 }

@@ -159,13 +159,13 @@ public final class RequestAdmission {
         });
     }
 
-    /** Wraps an action as a request of the small class if its stated length fits that, and otherwise of the large one. */
-    public Handler admitByLength(RequestClass small, RequestClass large, Action action, String... parameters) {
-        Handler asSmall = admit(small, action, parameters);
-        Handler asLarge = admit(large, action, parameters);
+    /** Wraps an action as a small bulk if its stated length fits that, and otherwise as a large one. Its token needs one of these rights. */
+    public Handler admitBulk(Set<Permission> anyOf, Action action, String... parameters) {
+        Handler asSmall = admitWith(RequestClass.SMALL_BULK, anyOf, action, parameters);
+        Handler asLarge = admitWith(RequestClass.BULK, anyOf, action, parameters);
         return context -> {
             long length = context.req().getContentLengthLong();
-            (length >= 0 && length <= small.maxBodyBytes ? asSmall : asLarge).handle(context);
+            (length >= 0 && length <= RequestClass.SMALL_BULK.maxBodyBytes ? asSmall : asLarge).handle(context);
         };
     }
 

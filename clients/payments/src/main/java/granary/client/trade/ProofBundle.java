@@ -27,6 +27,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
+import java.util.stream.Gatherers;
 
 /**
  * Fetches and caches the verified records that one request needs, each with its Merkle proof. The first look-up of a
@@ -36,6 +37,11 @@ public final class ProofBundle implements StepAccounts.Records {
     /** A source of proofs. It must return only proofs that have been verified, and are for the key that was asked. */
     public interface Source {
         RecordProof record(RecordKey key);
+
+        /** Returns the proofs in the keys' order. */
+        default List<RecordProof> records(List<RecordKey> keys) {
+            return keys.stream().map(this::record).toList();
+        }
     }
 
     /** Finds the present once, before the first record or the epoch is asked for. */
@@ -59,6 +65,13 @@ public final class ProofBundle implements StepAccounts.Records {
         }
 
         @Override
+        public List<RecordProof> records(List<RecordKey> keys) {
+            return keys.stream().map(key -> reader().record(key, timeLeft.get())).toList().stream()
+                    .map(reading -> await(reading).proof())
+                    .toList();
+        }
+
+        @Override
         public Optional<EntryProof> entry(Account account, long sequence) {
             return await(reader().feed(account.member(), sequence, Duration.ZERO, timeLeft.get()))
                     .first();
@@ -70,6 +83,7 @@ public final class ProofBundle implements StepAccounts.Records {
         Optional<EntryProof> entry(Account account, long sequence);
     }
 
+    private static final int READS_AT_ONCE = 256;
     private static final Entries NO_ENTRIES = (_, _) -> Optional.empty();
 
     private final Genesis genesis;
@@ -78,6 +92,8 @@ public final class ProofBundle implements StepAccounts.Records {
     private final Source source;
     private final Entries entries;
     private final Map<RecordKey, RecordProof> records = new LinkedHashMap<>();
+    /** Accounts that were verified elsewhere, and whose proofs were not kept. */
+    private Map<Long, Account> proofless = Map.of();
 
     public ProofBundle(Epoch known, Source source) {
         this(known.genesis(), () -> known, source);
@@ -157,7 +173,29 @@ public final class ProofBundle implements StepAccounts.Records {
         return records.computeIfAbsent(key, source::record);
     }
 
+    /** Looks these records up side by side, so that they are at hand later. */
+    public void fetch(List<RecordKey> keys) {
+        keys.stream()
+                .filter(key -> !records.containsKey(key))
+                .gather(Gatherers.windowFixed(READS_AT_ONCE))
+                .forEachOrdered(some -> source.records(some).forEach(proof -> records.put(proof.key(), proof)));
+    }
+
+    /**
+     * Returns a bundle that reads from this one, but has these verified accounts already. It is for a signer of many transactions,
+     * who reads accounts by ranges. A draft that is made from it cannot be passed on, since it lacks their proofs.
+     */
+    public ProofBundle withAccounts(Map<Long, Account> verified) {
+        ProofBundle with = extract();
+        with.proofless = verified;
+        return with;
+    }
+
     public Account account(long number) {
+        Account verified = proofless.get(number);
+        if (verified != null) {
+            return verified;
+        }
         if (number < 0) {
             throw Reason.UNKNOWN_ACCOUNT.because("there is no account " + number + ": their numbers start at 0");
         }
@@ -210,7 +248,9 @@ public final class ProofBundle implements StepAccounts.Records {
 
     /** Makes an empty bundle that reads from this one, and so ends up with only the proofs that it was asked for. */
     ProofBundle extract() {
-        return new ProofBundle(genesis, known, ofProofs, this::proofOf, entries);
+        var extract = new ProofBundle(genesis, known, ofProofs, this::proofOf, entries);
+        extract.proofless = proofless;
+        return extract;
     }
 
     /** Makes a bundle that reads from this one, but gives a proof of an ended epoch only if the present bears it out. */
@@ -255,6 +295,9 @@ public final class ProofBundle implements StepAccounts.Records {
     }
 
     Collection<RecordProof> recordProofs() {
+        if (!proofless.isEmpty()) {
+            throw new IllegalStateException("this bundle has accounts without their proofs");
+        }
         return Collections.unmodifiableCollection(records.values());
     }
 

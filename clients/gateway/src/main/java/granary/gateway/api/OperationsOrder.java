@@ -1,0 +1,82 @@
+package granary.gateway.api;
+
+import granary.client.trade.Draft;
+import granary.client.trade.OperationJson;
+import granary.client.trade.ProofBundle;
+import granary.gateway.access.ConsentRight;
+import granary.gateway.access.SpendingTotal;
+import granary.gateway.http.ApiCall;
+import granary.gateway.http.RequestFields;
+import granary.protocol.crypto.Signer;
+import granary.protocol.genesis.Epoch;
+import granary.protocol.keys.Claim;
+import granary.protocol.transaction.Origins;
+import granary.protocol.transaction.TransactionBody;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.LongStream;
+import tools.jackson.databind.JsonNode;
+
+/** The operations of one transaction as a caller requested them. They are still JSON, because their amounts' scales are on the ledger. */
+record OperationsOrder(JsonNode json, TransactionLabels labels) {
+    static final String OPERATIONS = "operations";
+    static final List<String> FIELDS = List.of(OPERATIONS, "reference", "memo", "id");
+
+    private static final Set<String> SIGNED_BY_ISSUER = Set.of(
+            "issue", "redeem", "set-restricted", "set-member-consent", "set-account-consent", "set-issuer-freeze");
+    private static final Set<String> NAMING_NO_ACCOUNT = Set.of("member", "threshold", "scale", "crop_year");
+
+    /** A body that the token may have signed, and for which the gateway has every key. The claim has the token's charges. */
+    record Allowed(TransactionBody body, List<Signer> signers, Claim claim) {}
+
+    static OperationsOrder read(RequestFields fields) {
+        TransactionLabels labels = TransactionLabels.of(fields);
+        return new OperationsOrder(fields.list(OPERATIONS), labels);
+    }
+
+    /** Checks the operations against the ledger, the token and the wallet, and throws the first mistake. */
+    Allowed check(SigningMeans means, ApiCall call, ProofBundle records, PaymentRequest.Stamp stamp) {
+        Draft draft = Draft.of(
+                labels.id().orElse(stamp.id()),
+                OperationJson.read(json, records),
+                labels.reference(),
+                labels.memo(),
+                records,
+                means.wallet(),
+                List.of());
+        var spending = new SpendingTotal(call.grant());
+        spending.add(draft.body(), draft.proofBundle());
+        List<Signer> signers = draft.signersIn(means.wallet());
+        ConsentRight.require(call.grant(), draft.body(), signers, records);
+        if (signers.size() < draft.body().signers().size()) {
+            // This throws, and names those who have not signed.
+            var _ = draft.signedBy(signers).transaction();
+        }
+        return new Allowed(
+                draft.body(),
+                signers,
+                stamp.claim()
+                        .withCharges(means.services()
+                                .dailyLimits(call)
+                                .chargesFor(spending.totals(), draft.body().id())));
+    }
+
+    /** A hold's poster or releaser is not in the request, and neither is an asset's issuer. */
+    boolean mayHaveOrigin(long origin, Epoch epoch) {
+        return Origins.member(origin, epoch).isPresent()
+                || json.findValue("hold") != null
+                || json.findValuesAsString("type").stream().anyMatch(SIGNED_BY_ISSUER::contains)
+                || numbersNamed().anyMatch(number -> number == origin);
+    }
+
+    /** Returns the numbers that may be those of accounts. */
+    LongStream numbersNamed() {
+        return json.valueStream()
+                .flatMap(JsonNode::propertyStream)
+                .filter(field -> !NAMING_NO_ACCOUNT.contains(field.getKey()))
+                .map(Map.Entry::getValue)
+                .filter(value -> value.isIntegralNumber() && value.canConvertToLong())
+                .mapToLong(JsonNode::longValue);
+    }
+}

@@ -1,0 +1,157 @@
+package granary.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import granary.testkit.Slow;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+
+/** Bulks of issues, holds and trades. Each test has accounts of its own. */
+@Slow
+class GatewayBulksIT extends GatewayFixture {
+    private static final String KEYS = "/v1/keys/";
+
+    @Test
+    void issuesAndTradesEachRunOnceAndStandAlone() {
+        long seller = issue("CORN@10", 0, 10, "1");
+        long buyer = open("CORN@10", 3);
+        String issues = transactions(300, _ -> issuing("CORN@10", seller, 2));
+        JsonNode issued = send(gateway, "issues", issues).ok();
+        assertThat(issued.get("settled").intValue()).isEqualTo(300);
+        assertThat(send(gateway, "issues", issues).ok()).isEqualTo(issued);
+        assertThat(gateway.balance(seller)).isEqualTo("601");
+
+        JsonNode traded = gateway.signed(
+                        OPERATIONS_BULK + "?proofs=true",
+                        "trades",
+                        transactions(
+                                3,
+                                place -> paying("CORN@10", seller, buyer, 100) + ", "
+                                        + paying(11, 12, place == 1 ? 9_000_000 : 7)))
+                .join()
+                .ok();
+
+        assertThat(outcomesIn(traded)).containsExactly("settled", "refused:insufficient-funds", "settled");
+        assertThat(List.of(gateway.balance(buyer), gateway.balance(12))).containsExactly("200", "1000014");
+        assertThat(gateway.get(KEYS + "trades").ok().get("outcome").asString()).isEqualTo("mixed");
+        send(gateway, "trades", issues).problem("key-reused");
+    }
+
+    @Test
+    void holdsArePlacedAndThenPostedOrReleased() {
+        String placing =
+                "{'type': 'place-hold', 'from': 20, 'to': 21, 'amount': '10', 'asset': 'UNIT@0', 'poster': 22, 'releaser': 23}";
+        JsonNode placed = send(gateway, "holds", transactions(40, _ -> placing)).ok();
+        IntFunction<String> hold = place -> "%s.%s.0"
+                .formatted(
+                        placed.get("results").get(place).get("origin").asString(),
+                        placed.get("results").get(place).get("id").asString());
+
+        JsonNode ended = send(
+                        gateway,
+                        "ends",
+                        transactions(
+                                40,
+                                place -> (place < 30
+                                                ? "{'type': 'post-hold', 'hold': '%s', 'amount': '10', 'asset': 'UNIT@0'}"
+                                                : "{'type': 'release-hold', 'hold': '%s'}")
+                                        .formatted(hold.apply(place))))
+                .ok();
+
+        assertThat(ended.get("settled").intValue()).isEqualTo(40);
+        assertThat(List.of(gateway.balance(20), gateway.balance(21))).containsExactly("999700", "1000300");
+    }
+
+    @Test
+    void afterOneMistakeNothingIsSentAndTheKeyStaysUnused() {
+        for (String mistake : List.of(
+                paying(30, 999_999_999, 1),
+                "{'type': 'post-hold', 'hold': 'none', 'amount': '1'}",
+                "{'type': 'open-account', 'member': 2, 'asset': 'UNIT@0', 'keys': ['%s']}".formatted(keyOf(7)))) {
+            GatewayCaller.Reply reply =
+                    send(gateway, "mistaken", transactions(2, place -> place == 0 ? paying(30, 31, 1) : mistake));
+            assertThat(reply.status()).as(reply.text()).isBetween(400, 422);
+            assertThat(reply.text()).contains("transactions[1]");
+        }
+
+        gateway.get(KEYS + "mistaken").problem("not-found");
+        assertThat(gateway.balance(31)).isEqualTo("1000000");
+    }
+
+    @Test
+    void aTokensRightsHoldForEachTransactionAndItsLimitsForAllTogether() {
+        long holder = issue("OATS@10", 0, 55, "1");
+        try (GatewayCaller capped = callerWith("capped --may pay --accounts 40 --ceiling UNIT@0=100");
+                GatewayCaller daily = callerWith("daily --may pay --daily UNIT@0=100 --zone UTC");
+                GatewayCaller issuer = callerWith("issuer --may issue --unlimited")) {
+            send(capped, "above", transactions(2, _ -> paying(40, 41, 51))).problem("not-granted");
+            send(capped, "foreign", transactions(2, place -> paying(40 + 2 * place, 41, 1)))
+                    .problem("not-granted");
+            send(daily, "issue", transactions(1, _ -> issuing("OATS@10", holder, 1)))
+                    .problem("not-granted");
+            send(issuer, "pay", transactions(1, _ -> paying(40, 41, 1))).problem("not-granted");
+
+            send(capped, "within", transactions(2, _ -> paying(40, 41, 50))).ok();
+            send(issuer, "oats", transactions(2, _ -> issuing("OATS@10", holder, 1)))
+                    .ok();
+            assertThat(outcomesIn(send(daily, "day", transactions(3, _ -> paying(42, 41, 40)))
+                            .ok()))
+                    .containsExactlyInAnyOrder("settled", "settled", "refused:over-limit");
+        }
+
+        assertThat(List.of(gateway.balance(41), gateway.balance(holder))).containsExactly("1000180", "3");
+    }
+
+    @Test
+    void aTransactionThatCanNoLongerBeSignedStaysOpenAndTheOthersRunOnce() {
+        String orders = transactions(2, place -> paying(50 + place, 52, 5));
+        openWithoutPaying(gateway, OPERATIONS_BULK, "rekeyed", orders);
+        gateway.operate("{'type': 'rekey', 'account': 50, 'keys': ['%s']}".formatted(keyOf(5000)))
+                .ok();
+
+        assertThat(send(gateway, "rekeyed", orders)
+                        .problem("signer-unavailable")
+                        .get("detail")
+                        .asString())
+                .contains("transactions[0]");
+        gateway.delete(KEYS + "rekeyed").problem("key-used");
+
+        assertThat(outcomesIn(send(gateway, "rekeyed", orders).ok())).containsExactly("cancelled", "settled");
+        assertThat(gateway.balance(52)).isEqualTo("1000005");
+    }
+
+    private static GatewayCaller.Reply send(GatewayCaller caller, String key, String body) {
+        return caller.signed(OPERATIONS_BULK, key, body).join();
+    }
+
+    private static String transactions(int count, IntFunction<String> operations) {
+        return IntStream.range(0, count)
+                .mapToObj(place -> "{'operations': [" + operations.apply(place) + "]}")
+                .collect(Collectors.joining(", ", "{'transactions': [", "]}"))
+                .replace('\'', '"');
+    }
+
+    private static String paying(long from, long to, long amount) {
+        return paying("UNIT@0", from, to, amount);
+    }
+
+    private static String paying(String asset, long from, long to, long amount) {
+        return "{'type': 'transfer', 'from': %d, 'to': %d, 'amount': '%d', 'asset': '%s'}"
+                .formatted(from, to, amount, asset);
+    }
+
+    private static String issuing(String asset, long to, long amount) {
+        return "{'type': 'issue', 'asset': '%s', 'to': %d, 'amount': '%d'}".formatted(asset, to, amount);
+    }
+
+    private static List<String> outcomesIn(JsonNode bulk) {
+        return bulk.get("results")
+                .valueStream()
+                .map(each -> each.get("outcome").asString())
+                .toList();
+    }
+}
