@@ -1,5 +1,6 @@
 package granary.gateway.api;
 
+import java.util.Objects;
 import granary.client.keys.TimedSigning;
 import granary.client.sign.SharedSigning;
 import granary.client.trade.ProofBundle;
@@ -89,7 +90,7 @@ final class OperationsBulk implements PaymentRequest {
                         List.copyOf(bodies.values()),
                         _ -> "",
                         group ->
-                                TimedSigning.within(signers.get(group.getFirst().signers()), call::timeLeft))
+                                TimedSigning.within(Objects.requireNonNull(signers.get(group.getFirst().signers())), call::timeLeft))
                 .iterator();
         var signed = new TreeMap<Integer, Transaction>();
         bodies.keySet().forEach(place -> signed.put(place, next.next()));
