@@ -43,7 +43,7 @@ public final class TimedSigning {
             @Override
             public Signature sign(byte[] message) {
                 requireTime(timeLeft);
-                return await(begin(() -> signer.sign(message)), timeLeft);
+                return signer.mayStall() ? await(begin(() -> signer.sign(message)), timeLeft) : signer.sign(message);
             }
         };
     }

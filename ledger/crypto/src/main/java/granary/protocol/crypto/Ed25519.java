@@ -159,6 +159,11 @@ public final class Ed25519 implements SignatureScheme {
         }
 
         @Override
+        public boolean mayStall() {
+            return false;
+        }
+
+        @Override
         public Signature sign(byte[] message) {
             if (accelerator != null && NativeEd25519.fits(message)) {
                 return Signature.of(accelerator.sign(secret, message));
