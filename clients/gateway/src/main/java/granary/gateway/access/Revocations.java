@@ -1,5 +1,7 @@
 package granary.gateway.access;
 
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import granary.client.keys.KeyAnswer;
 import granary.client.keys.KeyView;
 import granary.client.keys.KeyedNote;
@@ -41,8 +43,12 @@ public final class Revocations implements RevokedTokens {
 
     private final PaymentKeys log;
     private final PaymentSecret secret;
-    /** The latest view, and when one of its block was first seen, by the steady clock. */
-    private record Seen(KeyView view, long sinceNanos) {}
+    /** The latest view, and when one of its block was first seen, by the steady clock. A request asks about its token three times, so the view's answers are kept. */
+    private record Seen(KeyView view, long sinceNanos, Map<String, Boolean> revoked) {
+        Seen(KeyView view, long sinceNanos) {
+            this(view, sinceNanos, new ConcurrentHashMap<>());
+        }
+    }
 
     private final AtomicReference<@Nullable Seen> last = new AtomicReference<>();
 
@@ -70,9 +76,8 @@ public final class Revocations implements RevokedTokens {
     @Override
     public boolean isKnownRevoked(String sha256) {
         try {
-            return Optional.ofNullable(newest())
-                    .flatMap(seen -> seen.view().find(keyOf(sha256)))
-                    .isPresent();
+            Seen seen = newest();
+            return seen != null && isRevokedIn(seen, sha256);
         } catch (TradeException _) {
             return false;
         }
@@ -92,14 +97,14 @@ public final class Revocations implements RevokedTokens {
         if (!isRecent(seen)) {
             throw new TradeException(TradeException.Reason.UNANSWERED, explainAge(seen));
         }
-        return seen.view().find(keyOf(sha256)).isPresent();
+        return isRevokedIn(seen, sha256);
     }
 
     @Override
     public boolean isRevokedEvenInAHalt(String sha256, Supplier<Duration> timeLeft) {
         Seen seen = newest();
         return (seen != null && !isRecent(seen) && isPresent(seen.view()))
-                ? seen.view().find(keyOf(sha256)).isPresent()
+                ? isRevokedIn(seen, sha256)
                 : isRevoked(sha256, PaymentKeys.within(Collections.min(List.of(SCRAPE_PATIENCE, timeLeft.get()))));
     }
 
@@ -135,7 +140,15 @@ public final class Revocations implements RevokedTokens {
         return log.latest().map(this::remember).orElse(last.get());
     }
 
+    private boolean isRevokedIn(Seen seen, String sha256) {
+        return seen.revoked().computeIfAbsent(sha256, _ -> seen.view().find(keyOf(sha256)).isPresent());
+    }
+
     private Seen remember(KeyView view) {
+        Seen known = last.get();
+        if (known != null && known.view().equals(view)) {
+            return known;
+        }
         return Objects.requireNonNull(last.updateAndGet(seen -> seen == null || view.isAfter(seen.view())
                 ? new Seen(view, System.nanoTime())
                 : seen.view().isAfter(view) ? seen : new Seen(view, seen.sinceNanos())));
