@@ -163,9 +163,9 @@ So several tokens that ask for the longest statements can make a starved gateway
 
 | Kind of request | At once | For one caller alone | Largest body |
 |---|---|---|---|
-| Bulks with a short `Content-Length`; others | 384; 12 | 256; 8 | 64 KiB; 4 MiB |
+| Bulks with a short `Content-Length`; others | 768; 12 | 512; 8 | 64 KiB; 4 MiB |
 | Payment files | 8 | 6 | 160 MiB |
-| Transfers and operations | 3,072 | 2,048 | 64 KiB |
+| Transfers and operations | 6,144 | 4,096 | 64 KiB |
 | Operations with a longer `Content-Length`, as a large clearing has | 24 | 16 | 256 KiB |
 | Signing for a route | 96 | 64 | 2 MiB |
 | Signing or cancelling a draft | 24 | 16 | 1 MiB and the handovers |
@@ -184,5 +184,5 @@ for up to half its `wait`. It gets 429 then, or once that queue has stood still 
 | The end of the disk | Below 2 GiB free, a caller that has had more stored since the start than is left gets `over-quota`. A file system that tells no size has no such reserve |
 | Routes' payments that do not run | 960 KiB of log for each token in five minutes, or about 3,000 single payments, and then `over-quota`. Payments that run earn their lines back twice, up to 4 MiB |
 | Queues | 3,072 requests, shared as slots are |
-| Connections | 8,192. For a new one, the token or address with the most idle ones loses its oldest |
+| Connections | 12,288. For a new one, the token or address with the most idle ones loses its oldest |
 | Requests with no valid token | 200 a second, with 1,024 waiting and 16 on each connection. Probes, preflights and open reading are exempt |

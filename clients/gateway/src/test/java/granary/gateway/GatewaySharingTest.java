@@ -34,7 +34,7 @@ class GatewaySharingTest extends SilentLedgerFixture {
     @Test
     void aCallerWithPlacesLeftIsRefusedMemoryThatAnotherStillGets() {
         String other = config.tokens().create("other", TokenGrant.unlimited(Permission.SIGN), Optional.empty());
-        List<CompletableFuture<HttpResponse<String>>> bulks = IntStream.range(0, 5)
+        List<CompletableFuture<HttpResponse<String>>> bulks = IntStream.range(0, 7)
                 .mapToObj(key ->
                         signed("/v1/transfers/bulk?wait=100", LARGEST_BULK).setHeader("Idempotency-Key", "bulk " + key))
                 .map(request -> http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString()))

@@ -1,5 +1,6 @@
 package granary.gateway.api;
 
+import granary.gateway.http.MemoryCosts;
 import granary.client.answer.Answer;
 import granary.client.interbank.Route;
 import granary.client.keys.Attempt;
@@ -125,6 +126,7 @@ final class AttemptSigner {
         }
         SortedMap<Integer, Transaction> signed = request.sign(stamps, begun);
         lastSigned.putAll(signed);
+        call.share().holdSigned(lastSigned.values().stream().mapToLong(each -> MemoryCosts.ofSigned(each.bytes().length())).sum());
         return List.copyOf(signed.values());
     }
 

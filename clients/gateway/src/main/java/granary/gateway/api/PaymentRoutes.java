@@ -140,6 +140,9 @@ public final class PaymentRoutes implements RouteGroup {
                     fingerprint,
                     bulk,
                     fields.optionalText(NOT_AFTER).map(time -> ApiCall.millis(NOT_AFTER, time, Instant::toEpochMilli)));
+            if (fields.has(TRANSFERS)) {
+                call.holdWithText(memoryFor(call, fields.json()));
+            }
         } catch (RuntimeException failure) {
             ProblemException mistake = ErrorMapper.mistake(failure).orElseThrow(() -> failure);
             if (!fingerprint.equals(KeyedNote.NO_CONTENT) && !mistake.is(Problem.NOT_GRANTED)) {

@@ -296,6 +296,11 @@ public final class ApiCall {
         share.hold(MemoryCosts.ofJson(bodyLength) + bytes);
     }
 
+    /** Does the same for a request that keeps no part of its body's tree. */
+    public void holdWithText(long bytes) {
+        share.hold(MemoryCosts.ofText(bodyLength) + bytes);
+    }
+
     /** Has the body parsed as it arrives. The parser must charge the memory of what it keeps. */
     public <T> T streamedBody(Function<InputStream, T> parser) {
         return new RequestBody(context, maxBodyBytes, share, this::timeLeft).parse(Problem.BAD_REQUEST, parser::apply);

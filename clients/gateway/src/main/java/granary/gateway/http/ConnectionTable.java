@@ -19,7 +19,7 @@ import org.eclipse.jetty.io.EndPoint;
  * the limit, so some connection is always idle.
  */
 public final class ConnectionTable implements Connection.Listener {
-    public static final int USUAL_LIMIT = 8192;
+    public static final int USUAL_LIMIT = 12_288;
 
     private final int limit;
     private final Map<EndPoint, String> owners = new HashMap<>();

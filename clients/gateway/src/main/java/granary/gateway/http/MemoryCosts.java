@@ -9,7 +9,9 @@ public final class MemoryCosts {
     static final long BUDGET_BYTES = 512L << 20;
 
     /** A payment of a bulk, from its order to its transaction, its receipt and its part of the answer. */
-    private static final long PAYMENT_BYTES = 8 << 10;
+    private static final long PAYMENT_BYTES = 5 << 10;
+    /** That allows for a signed transaction of this length. */
+    private static final int PLAIN_TRANSACTION_BYTES = 768;
 
     /** The proof of one account or one outcome, with a seal of its own. */
     public static final long PROOF_BYTES = 6 << 10;
@@ -57,9 +59,19 @@ public final class MemoryCosts {
         return PAYMENT_BYTES * payments + PROOF_BYTES * proofs;
     }
 
+    /** What a long transaction takes beyond a payment's charge. It is held as a body, and with and without its claim's signature. */
+    public static long ofSigned(int length) {
+        return 3L * Math.max(0, length - PLAIN_TRANSACTION_BYTES);
+    }
+
     /** The body is held as bytes, as the parser's characters, as strings, and as bytes again in its canonical form. */
     static long ofJson(long length) {
-        return 6 * length + Math.min(TREE_BYTES_PER_BYTE * length, MAX_JSON_TREE_BYTES);
+        return ofText(length) + Math.min(TREE_BYTES_PER_BYTE * length, MAX_JSON_TREE_BYTES);
+    }
+
+    /** The same, once its tree has been dropped. */
+    static long ofText(long length) {
+        return 6 * length;
     }
 
     /** The handovers in an answer are held as strings, as the writer's buffers, and as the answer's bytes. */

@@ -17,6 +17,8 @@ public final class RequestShare implements AutoCloseable {
     private final long baseBytes;
     private final OwnerPlaces waitingForOwners;
     private final Set<String> owners = new HashSet<>();
+    private long heldBytes;
+    private long signedBytes;
 
     RequestShare(String caller, MemoryBudget budget, long baseBytes, OwnerPlaces waitingForOwners) {
         this.caller = caller;
@@ -27,7 +29,17 @@ public final class RequestShare implements AutoCloseable {
 
     /** Returns whether the request may now hold this much beyond what its class does, in place of what it held. */
     public boolean tryHold(long bytes) {
-        return memory.tryResize(baseBytes + bytes);
+        boolean held = memory.tryResize(baseBytes + signedBytes + bytes);
+        heldBytes = held ? bytes : heldBytes;
+        return held;
+    }
+
+    /** Also holds this much for the transactions that were signed last, or ends the request. */
+    public void holdSigned(long bytes) {
+        if (bytes != signedBytes) {
+            signedBytes = bytes;
+            hold(heldBytes);
+        }
     }
 
     /** Does the same, but ends the request if it may not. */
@@ -42,6 +54,7 @@ public final class RequestShare implements AutoCloseable {
         if (!memory.growInTurn(baseBytes + bytes, patience)) {
             throw noMemory();
         }
+        heldBytes = bytes;
     }
 
     /** Counts the request among those that depend on this route's owner, so that a slow one cannot take all places. */
