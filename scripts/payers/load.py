@@ -13,16 +13,7 @@ from dataclasses import dataclass, field
 from functools import partial
 from typing import Any
 
-from network import (
-    PATIENCE_SECONDS,
-    Gateway,
-    Network,
-    Promises,
-    Transfer,
-    digest,
-    is_final,
-    request_for,
-)
+from network import PATIENCE_SECONDS, Gateway, Network, Promises, Transfer, digest, is_final, request_for
 
 MEMBERS = 45
 PROCESSES = 8
@@ -53,9 +44,7 @@ class Record:
 def draw(dice: random.Random, accounts: int, count: int) -> list[Transfer]:
     """Payers follow Zipf's law, and the busy ones are scattered over the register. The last account is left out."""
     among = accounts - 1
-    payers = (
-        int(among ** dice.random()) * SCATTERING_PRIME % among for _ in range(count)
-    )
+    payers = (int(among ** dice.random()) * SCATTERING_PRIME % among for _ in range(count))
     return [(payer, (payer + dice.randrange(1, among)) % among) for payer in payers]
 
 
@@ -64,9 +53,7 @@ async def read_answer(reader: asyncio.StreamReader) -> tuple[int, Any, bool]:
     head = (await reader.readuntil(b"\r\n\r\n")).lower()
     body = b""
     if b"content-length: " in head:
-        body = await reader.readexactly(
-            int(head.split(b"content-length: ")[1].split()[0])
-        )
+        body = await reader.readexactly(int(head.split(b"content-length: ")[1].split()[0]))
     else:
         while size := int(await reader.readuntil(b"\r\n"), 16):
             body += (await reader.readexactly(size + 2))[:-2]
@@ -84,11 +71,7 @@ class Caller:
         """Repeats the very same request until its answer is final."""
         body = json.dumps(content) if content else ""
         head = f"{path} HTTP/1.1\r\nHost: {self.gateway.address}\r\nAuthorization: Bearer {self.gateway.token}\r\n"
-        request = (
-            f"POST {head}Idempotency-Key: {uuid.uuid4()}\r\nContent-Length: {len(body)}\r\n\r\n{body}"
-            if body
-            else f"GET {head}\r\n"
-        )
+        request = f"POST {head}Idempotency-Key: {uuid.uuid4()}\r\nContent-Length: {len(body)}\r\n\r\n{body}" if body else f"GET {head}\r\n"
         sent = time.monotonic()
         while (answer := await self.try_once(request.encode())) is None:
             self.record.repeats += 1
@@ -100,9 +83,7 @@ class Caller:
         stays_open = False
         try:
             host, port = self.gateway.address.split(":")
-            reader, writer = self.link = self.link or await asyncio.open_connection(
-                host, port
-            )
+            reader, writer = self.link = self.link or await asyncio.open_connection(host, port)
             writer.write(request)
             status, answer, stays_open = await read_answer(reader)
             return answer if is_final(status, answer) else None
@@ -124,15 +105,11 @@ Turn = Callable[[Caller, random.Random, int], Awaitable[int]]
 
 async def pay(accounts: int, caller: Caller, dice: random.Random, size: int) -> int:
     transfers = draw(dice, accounts, size)
-    caller.record.promised.add_reply(
-        transfers, await caller.call(*request_for(transfers))
-    )
+    caller.record.promised.add_reply(transfers, await caller.call(*request_for(transfers)))
     return size
 
 
-async def read(
-    first: int, expected: list[int], caller: Caller, dice: random.Random, _: int
-) -> int:
+async def read(first: int, expected: list[int], caller: Caller, dice: random.Random, _: int) -> int:
     """Nothing may pay these accounts meanwhile."""
     index = draw(dice, len(expected), 1)[0][0] if len(expected) > 1 else 0
     answer = await caller.call(f"/v1/accounts/{first + index}")
@@ -141,9 +118,7 @@ async def read(
     return 1
 
 
-def run_callers(
-    gateway: Gateway, turn: Turn, load: Load, until: float, callers: int
-) -> Record:
+def run_callers(gateway: Gateway, turn: Turn, load: Load, until: float, callers: int) -> Record:
     record, dice = Record(), random.Random()
 
     async def keep_calling() -> None:
@@ -157,54 +132,25 @@ def run_callers(
         caller.hang_up()
 
     async def run() -> None:
-        await asyncio.wait_for(
-            asyncio.gather(*(keep_calling() for _ in range(callers))),
-            load.seconds + 2 * PATIENCE_SECONDS,
-        )
+        await asyncio.wait_for(asyncio.gather(*(keep_calling() for _ in range(callers))), load.seconds + 2 * PATIENCE_SECONDS)
 
     cpu_before = time.process_time()
     asyncio.run(run())
-    record.ended, record.cpu_seconds = (
-        time.monotonic(),
-        time.process_time() - cpu_before,
-    )
+    record.ended, record.cpu_seconds = time.monotonic(), time.process_time() - cpu_before
     return record
 
 
 def percentiles(waits: list[float]) -> str:
-    p50, p99 = (
-        1000 * sorted(waits)[math.ceil(share * len(waits)) - 1] for share in (0.5, 0.99)
-    )
+    p50, p99 = (1000 * sorted(waits)[math.ceil(share * len(waits)) - 1] for share in (0.5, 0.99))
     return f"p50 {p50:.0f}, p99 {p99:.0f} ms"
 
 
-def run_load(
-    network: Network,
-    load: Load,
-    turn: Turn | None = None,
-    beside: Callable[[], None] = lambda: None,
-) -> None:
+def run_load(network: Network, load: Load, turn: Turn | None = None, beside: Callable[[], None] = lambda: None) -> None:
     """The time runs from before the first connection until the last answer. The usual turn is a payment."""
-    shares = [
-        len(range(first, load.callers, PROCESSES))
-        for first in range(min(PROCESSES, load.callers))
-    ]
-    began, cpu_before, threads_before = (
-        time.monotonic(),
-        network.gateway.cpu_seconds(),
-        network.gateway.thread_nanos(),
-    )
+    shares = [len(range(first, load.callers, PROCESSES)) for first in range(min(PROCESSES, load.callers))]
+    began, cpu_before, threads_before = time.monotonic(), network.gateway.cpu_seconds(), network.gateway.thread_nanos()
     with ProcessPoolExecutor(len(shares)) as pool:
-        running = pool.map(
-            partial(
-                run_callers,
-                network.gateway,
-                turn or partial(pay, network.accounts),
-                load,
-                began + load.seconds,
-            ),
-            shares,
-        )
+        running = pool.map(partial(run_callers, network.gateway, turn or partial(pay, network.accounts), load, began + load.seconds), shares)
         beside()
         records = list(running)
     cpu = network.gateway.cpu_seconds() - cpu_before
@@ -221,9 +167,7 @@ def run_load(
     )
 
 
-def run_reads(
-    network: Network, callers: int, seconds: float, name: str = "reads "
-) -> None:
+def run_reads(network: Network, callers: int, seconds: float, name: str = "reads ") -> None:
     expected = [network.expected(account) for account in range(len(network.noted))]
     run_load(network, Load(callers, 1, seconds, name), partial(read, 0, expected))
 
@@ -233,23 +177,12 @@ def run_reads_in_burst(network: Network, burst: Load) -> None:
     last = network.accounts - 1
     with network.connect() as link:
         balance = int(network.gateway.call(link, f"/v1/accounts/{last}")["balance"])
-    run_load(
-        network,
-        burst,
-        beside=lambda: run_load(
-            network,
-            Load(8, 1, burst.seconds, "reads in a burst "),
-            partial(read, last, [balance]),
-        ),
-    )
+    run_load(network, burst, beside=lambda: run_load(network, Load(8, 1, burst.seconds, "reads in a burst "), partial(read, last, [balance])))
 
 
 def feed_lengths(network: Network) -> list[int]:
     with network.connect() as link:
-        return [
-            network.gateway.call(link, f"/v1/members/{member}")["entries"]
-            for member in range(MEMBERS)
-        ]
+        return [network.gateway.call(link, f"/v1/members/{member}")["entries"] for member in range(MEMBERS)]
 
 
 def read_feed(gateway: Gateway, member: int, cursor: int) -> tuple[int, int]:
@@ -257,19 +190,8 @@ def read_feed(gateway: Gateway, member: int, cursor: int) -> tuple[int, int]:
     count, total, more = 0, 0, True
     with gateway.connect() as link:
         while more:
-            page = gateway.call(
-                link, f"/v1/members/{member}/entries?cursor={cursor + count}"
-            )
-            total += sum(
-                digest(
-                    each["account"],
-                    each["counterparty"],
-                    each["amount"],
-                    each["id"],
-                    each["height"],
-                )
-                for each in page["entries"]
-            )
+            page = gateway.call(link, f"/v1/members/{member}/entries?cursor={cursor + count}")
+            total += sum(digest(each["account"], each["counterparty"], each["amount"], each["id"], each["height"]) for each in page["entries"])
             count, more = count + len(page["entries"]), page["more"]
     return count, total
 
@@ -278,15 +200,7 @@ def check_feeds(network: Network, cursors: list[int]) -> None:
     """Each answer must have made exactly two entries, with its accounts, amount, id and height, and nothing else any."""
     began = time.monotonic()
     with ProcessPoolExecutor(PROCESSES) as pool:
-        counts, totals = zip(
-            *pool.map(partial(read_feed, network.gateway), range(MEMBERS), cursors),
-            strict=True,
-        )
+        counts, totals = zip(*pool.map(partial(read_feed, network.gateway), range(MEMBERS), cursors), strict=True)
     if sum(totals) != network.promised.entries:
-        sys.exit(
-            f"The feeds' {sum(counts):,} entries are not those that the answers promised."
-        )
-    print(
-        f"All {sum(counts):,} entries are right. The feeds gave {sum(counts) / (time.monotonic() - began):,.0f} a second.",
-        flush=True,
-    )
+        sys.exit(f"The feeds' {sum(counts):,} entries are not those that the answers promised.")
+    print(f"All {sum(counts):,} entries are right. The feeds gave {sum(counts) / (time.monotonic() - began):,.0f} a second.", flush=True)

@@ -23,25 +23,14 @@ PATIENCE_SECONDS = 120
 Transfer = tuple[int, int]
 
 
-def digest(
-    account: int, counterparty: int, amount: str, identifier: str, height: int
-) -> int:
+def digest(account: int, counterparty: int, amount: str, identifier: str, height: int) -> int:
     """Two sets of entries are the same if the sums of their digests are."""
-    return int.from_bytes(
-        hashlib.blake2s(
-            f"{account} {counterparty} {amount} {identifier} {height}".encode()
-        ).digest(),
-        "big",
-    )
+    return int.from_bytes(hashlib.blake2s(f"{account} {counterparty} {amount} {identifier} {height}".encode()).digest(), "big")
 
 
 def request_for(transfers: list[Transfer]) -> tuple[str, object]:
     bodies = [{"from": payer, "to": payee, "amount": "1"} for payer, payee in transfers]
-    return (
-        ("/v1/transfers", bodies[0])
-        if len(bodies) == 1
-        else ("/v1/transfers/bulk", {"transfers": bodies})
-    )
+    return ("/v1/transfers", bodies[0]) if len(bodies) == 1 else ("/v1/transfers/bulk", {"transfers": bodies})
 
 
 def is_final(status: int, answer: Any) -> bool:
@@ -64,14 +53,10 @@ class Promises:
 
     def add_answer(self, payer: int, payee: int, identifier: str, height: int) -> None:
         self.add(payer, payee)
-        self.entries += digest(payer, payee, "-1", identifier, height) + digest(
-            payee, payer, "1", identifier, height
-        )
+        self.entries += digest(payer, payee, "-1", identifier, height) + digest(payee, payer, "1", identifier, height)
 
     def add_reply(self, transfers: list[Transfer], reply: Any) -> None:
-        for (payer, payee), result in zip(
-            transfers, reply.get("results", [reply]), strict=True
-        ):
+        for (payer, payee), result in zip(transfers, reply.get("results", [reply]), strict=True):
             if result["outcome"] != "settled":
                 raise RuntimeError(f"A transfer was not settled: {result}")
             self.add_answer(payer, payee, result["id"], result["height"])
@@ -92,19 +77,11 @@ class Gateway:
 
     def call(self, link: HTTPConnection, path: str, body: object = None) -> Any:
         """Repeats the very same request until its answer is final."""
-        headers = {
-            "Authorization": f"Bearer {self.token}",
-            "Idempotency-Key": str(uuid.uuid4()),
-        }
+        headers = {"Authorization": f"Bearer {self.token}", "Idempotency-Key": str(uuid.uuid4())}
         deadline = time.monotonic() + PATIENCE_SECONDS
         while time.monotonic() < deadline:
             try:
-                link.request(
-                    "POST" if body else "GET",
-                    path,
-                    json.dumps(body).encode() if body else None,
-                    headers,
-                )
+                link.request("POST" if body else "GET", path, json.dumps(body).encode() if body else None, headers)
                 response = link.getresponse()
                 answer = json.load(response)
                 if is_final(response.status, answer):
@@ -123,12 +100,8 @@ class Gateway:
         nanos: Counter[tuple[str, str]] = Counter()
         for task in Path(f"/proc/{self.pid}/task").iterdir():
             with suppress(OSError):
-                user, system = (
-                    (task / "stat").read_text().rpartition(")")[2].split()[11:13]
-                )
-                nanos[task.name, (task / "comm").read_text().strip()] = (
-                    (int(user) + int(system)) * 10**9 // os.sysconf("SC_CLK_TCK")
-                )
+                user, system = (task / "stat").read_text().rpartition(")")[2].split()[11:13]
+                nanos[task.name, (task / "comm").read_text().strip()] = (int(user) + int(system)) * 10**9 // os.sysconf("SC_CLK_TCK")
         return nanos
 
 
@@ -142,12 +115,8 @@ class Network:
         self.promised = Promises()
 
     def command(self, *words: object) -> Any:
-        line = [
-            str(word) for word in (self.granary, *words, "--json", "--dir", self.folder)
-        ]
-        return json.loads(
-            subprocess.run(line, check=True, stdout=subprocess.PIPE).stdout
-        )
+        line = [str(word) for word in (self.granary, *words, "--json", "--dir", self.folder)]
+        return json.loads(subprocess.run(line, check=True, stdout=subprocess.PIPE).stdout)
 
     def timed(self, *words: object) -> tuple[float, Any]:
         began = time.monotonic()
@@ -155,38 +124,21 @@ class Network:
         return time.monotonic() - began, answer
 
     def up(self, signing: str, capacity: int = STANDARD_CAPACITY) -> None:
-        self.command(
-            "up",
-            "--accounts",
-            self.accounts,
-            "--opening-balance",
-            OPENING_BALANCE,
-            "--signing",
-            signing,
-            "--capacity",
-            capacity,
-        )
+        self.command("up", "--accounts", self.accounts, "--opening-balance", OPENING_BALANCE, "--signing", signing, "--capacity", capacity)
         status = self.command("status")
         token = Path(status["gateway_token_file"]).read_text().strip()
-        self.gateway = Gateway(
-            urlsplit(status["gateway"]).netloc, token, status["gateway_pid"]
-        )
+        self.gateway = Gateway(urlsplit(status["gateway"]).netloc, token, status["gateway_pid"])
 
     def connect(self) -> closing[HTTPConnection]:
         return self.gateway.connect()
 
     def pay(self, link: HTTPConnection, transfers: list[Transfer]) -> None:
-        self.promised.add_reply(
-            transfers, self.gateway.call(link, *request_for(transfers))
-        )
+        self.promised.add_reply(transfers, self.gateway.call(link, *request_for(transfers)))
 
     def balances(self) -> list[int]:
         with self.connect() as link:
             numbers = range(min(self.accounts, BALANCES_READ))
-            return [
-                int(self.gateway.call(link, f"/v1/accounts/{number}")["balance"])
-                for number in numbers
-            ]
+            return [int(self.gateway.call(link, f"/v1/accounts/{number}")["balance"]) for number in numbers]
 
     def note_balances(self) -> None:
         self.noted, self.promised = self.balances(), Promises()
@@ -195,10 +147,7 @@ class Network:
         return self.noted[account] + self.promised.moved[account]
 
     def check_balances(self) -> None:
-        wrong = sum(
-            balance != self.expected(number)
-            for number, balance in enumerate(self.balances())
-        )
+        wrong = sum(balance != self.expected(number) for number, balance in enumerate(self.balances()))
         if wrong:
             sys.exit(f"{wrong} of {len(self.noted):,} balances are wrong.")
         print(f"All {len(self.noted):,} balances that were read are right.")
