@@ -1,7 +1,5 @@
 package granary.gateway.access;
 
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import granary.client.keys.KeyAnswer;
 import granary.client.keys.KeyView;
 import granary.client.keys.KeyedNote;
@@ -12,8 +10,10 @@ import granary.protocol.keys.PaymentKey;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
@@ -141,7 +141,8 @@ public final class Revocations implements RevokedTokens {
     }
 
     private boolean isRevokedIn(Seen seen, String sha256) {
-        return seen.revoked().computeIfAbsent(sha256, _ -> seen.view().find(keyOf(sha256)).isPresent());
+        return seen.revoked()
+                .computeIfAbsent(sha256, _ -> seen.view().find(keyOf(sha256)).isPresent());
     }
 
     private Seen remember(KeyView view) {

@@ -1,11 +1,11 @@
 package granary.gateway.api;
 
-import granary.gateway.http.MemoryCosts;
 import granary.client.answer.Answer;
 import granary.client.interbank.Route;
 import granary.client.keys.Attempt;
 import granary.client.keys.Note;
 import granary.gateway.http.ApiCall;
+import granary.gateway.http.MemoryCosts;
 import granary.gateway.http.Problem;
 import granary.gateway.keys.BulkRoutes;
 import granary.gateway.keys.KeyOutcome;
@@ -126,7 +126,10 @@ final class AttemptSigner {
         }
         SortedMap<Integer, Transaction> signed = request.sign(stamps, begun);
         lastSigned.putAll(signed);
-        call.share().holdSigned(lastSigned.values().stream().mapToLong(each -> MemoryCosts.ofSigned(each.bytes().length())).sum());
+        call.share()
+                .holdSigned(lastSigned.values().stream()
+                        .mapToLong(each -> MemoryCosts.ofSigned(each.bytes().length()))
+                        .sum());
         return List.copyOf(signed.values());
     }
 

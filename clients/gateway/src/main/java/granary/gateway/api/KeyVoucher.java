@@ -53,7 +53,8 @@ final class KeyVoucher {
                             key.get().text(),
                             json.get("outcome").stringValue(),
                             outcome.key().map(TransactionKey::bodyHash).orElse(Hash.ZERO)));
-            Signature signature = TimedSigning.within(services.clientKey(), call::timeLeft).sign(statement);
+            Signature signature =
+                    TimedSigning.within(services.clientKey(), call::timeLeft).sign(statement);
             call.logSignatures(List.of());
             json.putObject(PARAMETER)
                     .put("member", services.member())

@@ -1,6 +1,5 @@
 package granary.gateway.api;
 
-import java.util.Objects;
 import granary.client.keys.TimedSigning;
 import granary.client.sign.SharedSigning;
 import granary.client.trade.ProofBundle;
@@ -26,6 +25,7 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
@@ -89,8 +89,10 @@ final class OperationsBulk implements PaymentRequest {
                         means.genesis(),
                         List.copyOf(bodies.values()),
                         _ -> "",
-                        group ->
-                                TimedSigning.within(Objects.requireNonNull(signers.get(group.getFirst().signers())), call::timeLeft))
+                        group -> TimedSigning.within(
+                                Objects.requireNonNull(
+                                        signers.get(group.getFirst().signers())),
+                                call::timeLeft))
                 .iterator();
         var signed = new TreeMap<Integer, Transaction>();
         bodies.keySet().forEach(place -> signed.put(place, next.next()));
