@@ -13,6 +13,7 @@ const SMALL_ORDER_YS = ED25519_TORSION_SUBGROUP.map((point) => bytesToNumberLE(f
 
 /** Many answers share one seal, and many transactions one signature. Each item is key, message and signature. */
 const knownValid = new Set<string>();
+const beingChecked = new Map<string, Promise<boolean>>();
 /** Loading a key costs half as much as checking a signature with it. */
 const loadedKeys = new Map<Hex, ReturnType<typeof load>>();
 
@@ -53,12 +54,51 @@ export function verifySignature(publicKey: Hex, message: Uint8Array, signature: 
   const bytes = abytes(fromHex(signature), 2 * BYTES);
   const valid =
     isAcceptable &&
-    isAcceptablePoint(bytes.subarray(0, BYTES)) &&
-    bytesToNumberLE(bytes.subarray(BYTES)) < ed25519.Point.Fn.ORDER &&
+    isAcceptableSignature(bytes) &&
     ((native && nodeCrypto?.verify(null, message, native, bytes)) ||
       ed25519.verify(bytes, message, key, { zip215: false }));
   if (valid) remember(claim);
   return valid;
+}
+
+export type Verify = typeof verifySignature;
+
+/**
+ * Runs checks that have no effects, and has their signatures verified on Node's other threads. The checks are first told
+ * that every signature holds. Unless they pass and Node then accepts them all, they run again in the usual way.
+ */
+export async function verifyingAside<T>(checks: (verify: Verify) => T): Promise<T> {
+  if (nodeCrypto === undefined) return checks(verifySignature);
+  const signed: Parameters<Verify>[] = [];
+  try {
+    const result = checks((...each) => signed.push(each) > 0);
+    if ((await Promise.all(signed.map((each) => isAcceptedAside(...each)))).every(Boolean)) return result;
+  } catch {
+    // The usual way says what is wrong first.
+  }
+  return checks(verifySignature);
+}
+
+function isAcceptedAside(publicKey: Hex, message: Uint8Array, signature: Hex): boolean | Promise<boolean> {
+  const claim = claimOf(publicKey, message, signature);
+  const pending = knownValid.has(claim) || beingChecked.get(claim);
+  if (pending) return pending;
+  const { native } = loaded(publicKey);
+  const bytes = abytes(fromHex(signature), 2 * BYTES);
+  if (!native || !isAcceptableSignature(bytes)) return false;
+  const verdict = new Promise<boolean>((resolve) =>
+    nodeCrypto?.verify(null, message, native, bytes, (error, valid) => {
+      beingChecked.delete(claim);
+      if (!error && valid) remember(claim);
+      resolve(!error && valid);
+    }),
+  );
+  beingChecked.set(claim, verdict);
+  return verdict;
+}
+
+function isAcceptableSignature(bytes: Uint8Array): boolean {
+  return isAcceptablePoint(bytes.subarray(0, BYTES)) && bytesToNumberLE(bytes.subarray(BYTES)) < ed25519.Point.Fn.ORDER;
 }
 
 function loaded(publicKey: Hex) {

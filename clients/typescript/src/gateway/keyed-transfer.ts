@@ -1,3 +1,4 @@
+import { verifyingAside } from '../crypto/ed25519.ts';
 import { ZERO_HASH } from '../crypto/hash.ts';
 import { holds } from '../errors.ts';
 import type { Genesis } from '../ledger/genesis.ts';
@@ -29,17 +30,23 @@ export interface KeyedQuestion {
 }
 
 /** Returns the proven outcome in a reply. It must be of this key of the payer's member, and make no other payment. */
-export function keyedAnswerIn(genesis: Genesis, reply: Reply, asked: KeyedQuestion): KeyedAnswer | undefined {
+export async function keyedAnswerIn(
+  genesis: Genesis,
+  reply: Reply,
+  asked: KeyedQuestion,
+): Promise<KeyedAnswer | undefined> {
   const result = (reply.result ?? reply) as Reply;
   const bytes = proofIn(result, 'transaction');
   if (bytes === undefined) return answerWithoutTransaction(genesis, result, asked);
   const transaction = Transaction.parse(bytes);
   const answer = answerIn(genesis, transaction.key, reply, transaction.body.operations);
   if (answer === undefined) return undefined;
-  transaction.verify(genesis);
-  const isOrdered = asked.order === undefined || pays(transaction, asked.order);
-  holds(isOrdered, 'wrong-subject', 'the transaction is another payment');
-  const member = memberVouchingIn(genesis, result, asked.key, transaction.key.bodyHash);
+  const member = await verifyingAside((verify) => {
+    transaction.verify(genesis, verify);
+    const isOrdered = asked.order === undefined || pays(transaction, asked.order);
+    holds(isOrdered, 'wrong-subject', 'the transaction is another payment');
+    return memberVouchingIn(genesis, result, asked.key, transaction.key.bodyHash, verify);
+  });
   requirePayersMember(member, asked);
   return { ...answer, transaction, member };
 }

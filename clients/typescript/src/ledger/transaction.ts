@@ -18,7 +18,7 @@ import {
   u16,
   type ValueOf,
 } from '../codec/layout.ts';
-import { type Signer, verifySignature } from '../crypto/ed25519.ts';
+import { type Signer, type Verify, verifySignature } from '../crypto/ed25519.ts';
 import { hashOf } from '../crypto/hash.ts';
 import { MerkleTree, Path, rootFrom } from '../crypto/merkle.ts';
 import { holds, wellFormed } from '../errors.ts';
@@ -173,20 +173,23 @@ export class Transaction {
   }
 
   /** Throws ProofError unless it is for this network and every signer has signed it. */
-  verify(genesis: Genesis): void {
+  verify(genesis: Genesis, verify: Verify = verifySignature): void {
     holds(this.body.networkTag === genesis.networkTag, 'wrong-network');
     this.body.signers.forEach((signer, at) => {
-      holds(authorises(genesis, signer, this.authorisations[at], this.key.bodyHash), 'bad-signature');
+      holds(
+        authorises(genesis, signer, this.authorisations[at], this.key.bodyHash, 'transactions', verify),
+        'bad-signature',
+      );
     });
     for (const { evidence } of this.body.operations.filter((operation) => operation.type === 'return')) {
       holds(
-        evidence.witnesses.every(({ key, signature }) => verifySignature(key, evidence.attested, signature)),
+        evidence.witnesses.every(({ key, signature }) => verify(key, evidence.attested, signature)),
         'bad-signature',
       );
     }
     const { claim } = this.body;
     const last = this.authorisations.at(-1);
-    holds(!claim || authorises(genesis, claim.memberKey, last, this.key.bodyHash, 'claims'), 'bad-signature');
+    holds(!claim || authorises(genesis, claim.memberKey, last, this.key.bodyHash, 'claims', verify), 'bad-signature');
   }
 }
 
@@ -196,10 +199,11 @@ export function authorises(
   given: Authorisation | undefined,
   bodyHash: Hex,
   kind: 'transactions' | 'claims' = 'transactions',
+  verify: Verify = verifySignature,
 ): boolean {
   if (given === undefined) return false;
   const root = rootFrom(given.path, bodyHash, given.index, given.bodies);
-  return root !== undefined && verifySignature(signer, genesis.bytesToSign(kind, hash, root), given.signature);
+  return root !== undefined && verify(signer, genesis.bytesToSign(kind, hash, root), given.signature);
 }
 
 /** Signs once, and returns an authorisation for each of 1 to 128 bodies, in order. */

@@ -2595,6 +2595,7 @@ var REMEMBERED_KEYS = 4096;
 var Y_MASK = 2n ** 255n - 1n;
 var SMALL_ORDER_YS = ED25519_TORSION_SUBGROUP.map((point) => bytesToNumberLE(fromHex(point)) & Y_MASK);
 var knownValid = /* @__PURE__ */ new Set();
+var beingChecked = /* @__PURE__ */ new Map();
 var loadedKeys = /* @__PURE__ */ new Map();
 function signerFromSeed(seed) {
   wellFormed(seed.length === BYTES, `an Ed25519 seed has ${BYTES} bytes, not ${seed.length}`);
@@ -2619,9 +2620,39 @@ function verifySignature(publicKey2, message, signature2) {
   if (knownValid.has(claim)) return true;
   const { key, isAcceptable, native } = loaded(publicKey2);
   const bytes2 = abytes3(fromHex(signature2), 2 * BYTES);
-  const valid = isAcceptable && isAcceptablePoint(bytes2.subarray(0, BYTES)) && bytesToNumberLE(bytes2.subarray(BYTES)) < ed25519.Point.Fn.ORDER && (native && nodeCrypto?.verify(null, message, native, bytes2) || ed25519.verify(bytes2, message, key, { zip215: false }));
+  const valid = isAcceptable && isAcceptableSignature(bytes2) && (native && nodeCrypto?.verify(null, message, native, bytes2) || ed25519.verify(bytes2, message, key, { zip215: false }));
   if (valid) remember(claim);
   return valid;
+}
+async function verifyingAside(checks) {
+  if (nodeCrypto === void 0) return checks(verifySignature);
+  const signed = [];
+  try {
+    const result = checks((...each) => signed.push(each) > 0);
+    if ((await Promise.all(signed.map((each) => isAcceptedAside(...each)))).every(Boolean)) return result;
+  } catch {
+  }
+  return checks(verifySignature);
+}
+function isAcceptedAside(publicKey2, message, signature2) {
+  const claim = claimOf(publicKey2, message, signature2);
+  const pending = knownValid.has(claim) || beingChecked.get(claim);
+  if (pending) return pending;
+  const { native } = loaded(publicKey2);
+  const bytes2 = abytes3(fromHex(signature2), 2 * BYTES);
+  if (!native || !isAcceptableSignature(bytes2)) return false;
+  const verdict = new Promise(
+    (resolve) => nodeCrypto?.verify(null, message, native, bytes2, (error, valid) => {
+      beingChecked.delete(claim);
+      if (!error && valid) remember(claim);
+      resolve(!error && valid);
+    })
+  );
+  beingChecked.set(claim, verdict);
+  return verdict;
+}
+function isAcceptableSignature(bytes2) {
+  return isAcceptablePoint(bytes2.subarray(0, BYTES)) && bytesToNumberLE(bytes2.subarray(BYTES)) < ed25519.Point.Fn.ORDER;
 }
 function loaded(publicKey2) {
   const found = loadedKeys.get(publicKey2) ?? load(publicKey2);
@@ -3654,26 +3685,29 @@ var Transaction = class _Transaction {
     return this.#bytes.slice();
   }
   /** Throws ProofError unless it is for this network and every signer has signed it. */
-  verify(genesis) {
+  verify(genesis, verify = verifySignature) {
     holds(this.body.networkTag === genesis.networkTag, "wrong-network");
     this.body.signers.forEach((signer, at) => {
-      holds(authorises(genesis, signer, this.authorisations[at], this.key.bodyHash), "bad-signature");
+      holds(
+        authorises(genesis, signer, this.authorisations[at], this.key.bodyHash, "transactions", verify),
+        "bad-signature"
+      );
     });
     for (const { evidence } of this.body.operations.filter((operation) => operation.type === "return")) {
       holds(
-        evidence.witnesses.every(({ key, signature: signature2 }) => verifySignature(key, evidence.attested, signature2)),
+        evidence.witnesses.every(({ key, signature: signature2 }) => verify(key, evidence.attested, signature2)),
         "bad-signature"
       );
     }
     const { claim } = this.body;
     const last = this.authorisations.at(-1);
-    holds(!claim || authorises(genesis, claim.memberKey, last, this.key.bodyHash, "claims"), "bad-signature");
+    holds(!claim || authorises(genesis, claim.memberKey, last, this.key.bodyHash, "claims", verify), "bad-signature");
   }
 };
-function authorises(genesis, signer, given, bodyHash, kind = "transactions") {
+function authorises(genesis, signer, given, bodyHash, kind = "transactions", verify = verifySignature) {
   if (given === void 0) return false;
   const root = rootFrom(given.path, bodyHash, given.index, given.bodies);
-  return root !== void 0 && verifySignature(signer, genesis.bytesToSign(kind, hash, root), given.signature);
+  return root !== void 0 && verify(signer, genesis.bytesToSign(kind, hash, root), given.signature);
 }
 async function authorise(genesis, bodies, signer) {
   wellFormed(bodies.length >= 1 && bodies.length <= MAX_BODIES, "one signature covers 1 to 128 transactions");
@@ -5757,7 +5791,7 @@ async function fetchHandovers(link, genesis, deadline) {
 
 // src/gateway/voucher.ts
 var KeyVoucher = struct({ member: u16, key: text(i32), outcome: text(i32), bodyHash: hash });
-function memberVouchingIn(genesis, result, key, bodyHash) {
+function memberVouchingIn(genesis, result, key, bodyHash, verify = verifySignature) {
   const { voucher, outcome } = result;
   wellFormed(isObject(voucher) && typeof outcome === "string", "no member vouches that the outcome is of this key");
   const { member, epoch, signature: signature2 } = voucher;
@@ -5766,7 +5800,7 @@ function memberVouchingIn(genesis, result, key, bodyHash) {
   holds(signer !== void 0, "unknown-signer");
   requirePresent(signer !== genesis.members[member]?.clientKey);
   const signed = genesis.bytesToSign("keyVoucher", KeyVoucher, { member, key, outcome, bodyHash });
-  holds(verifySignature(signer, signed, signature2), "wrong-subject", "the outcome is not of this key");
+  holds(verify(signer, signed, signature2), "wrong-subject", "the outcome is not of this key");
   return member;
 }
 function isCount(value) {
@@ -5777,17 +5811,19 @@ function isSignature(value) {
 }
 
 // src/gateway/keyed-transfer.ts
-function keyedAnswerIn(genesis, reply, asked) {
+async function keyedAnswerIn(genesis, reply, asked) {
   const result = reply.result ?? reply;
   const bytes2 = proofIn(result, "transaction");
   if (bytes2 === void 0) return answerWithoutTransaction(genesis, result, asked);
   const transaction = Transaction.parse(bytes2);
   const answer = answerIn(genesis, transaction.key, reply, transaction.body.operations);
   if (answer === void 0) return void 0;
-  transaction.verify(genesis);
-  const isOrdered = asked.order === void 0 || pays(transaction, asked.order);
-  holds(isOrdered, "wrong-subject", "the transaction is another payment");
-  const member = memberVouchingIn(genesis, result, asked.key, transaction.key.bodyHash);
+  const member = await verifyingAside((verify) => {
+    transaction.verify(genesis, verify);
+    const isOrdered = asked.order === void 0 || pays(transaction, asked.order);
+    holds(isOrdered, "wrong-subject", "the transaction is another payment");
+    return memberVouchingIn(genesis, result, asked.key, transaction.key.bodyHash, verify);
+  });
   requirePayersMember(member, asked);
   return { ...answer, transaction, member };
 }
