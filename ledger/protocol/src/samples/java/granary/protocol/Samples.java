@@ -242,7 +242,7 @@ public final class Samples {
                 new ExecutionMessage.ChunkBusy(3, 250),
                 new ExecutionMessage.ChunkCancel(3),
                 new ClientMessage.Submit(7, List.of(ALONE.bytes(), Bytes.EMPTY)),
-                new ClientMessage.SubmitReply(ClientMessage.SubmitReply.Intent.BEST_EFFORT, List.of(7L, 9L), 3),
+                new ClientMessage.SubmitReply(ClientMessage.SubmitReply.Intent.BEST_EFFORT, List.of(7L, 9L), 3, true),
                 new ClientMessage.Watch(List.of(ALONE.key())),
                 new ClientMessage.Outcomes(
                         SEAL, List.of(new ClientMessage.BlockResults(RECEIPT.block(), List.of(RECEIPT.proven())))),

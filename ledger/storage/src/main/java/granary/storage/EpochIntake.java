@@ -112,7 +112,6 @@ final class EpochIntake {
 
     void disconnected(ClientId client) {
         sharers.onDisconnected(client);
-        disperser.onDisconnected(client);
     }
 
     void onFollowed(ChainSegment segment) {

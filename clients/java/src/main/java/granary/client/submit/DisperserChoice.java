@@ -35,9 +35,10 @@ final class DisperserChoice {
     /** The likeliest reason why a parcel was not ordered in time. */
     enum Cause {
         DISPERSER,
-        LATE_LEDGER,
-        /** The disperser has said that the shortcut is oversubscribed, or is being passed over. */
-        LACK_OF_ROOM
+        /** The ledger was strained, or some of the transactions could not run. */
+        UNKNOWN,
+        /** The client's own link cannot bring results as fast as the shortcut takes transfers. */
+        FULL_LINK
     }
 
     /** One shared disperser, as this client knows it. */
@@ -46,6 +47,9 @@ final class DisperserChoice {
 
         /** How many more parcels it has been handed than it has answered for. */
         long unanswered;
+
+        /** What it last said of its lane. */
+        boolean backlogged;
 
         long heardMillis = LedgerClock.NEVER;
         private long failedMillis = LedgerClock.NEVER;
@@ -67,12 +71,10 @@ final class DisperserChoice {
     private long failedMillis = LedgerClock.NEVER;
     private long closedMillis = LedgerClock.NEVER;
     private long opensMillis = LedgerClock.NEVER;
-    private long congestedMillis = LedgerClock.NEVER;
     private long pauseMillis;
     private Optional<Candidate> onTrial = Optional.empty();
     private int advisedLanes;
     private long advisedMillis = LedgerClock.NEVER;
-    private boolean closedForLackOfRoom;
 
     /** The disperser that is tried first while the load is light. */
     private Optional<Candidate> advised = Optional.empty();
@@ -162,12 +164,11 @@ final class DisperserChoice {
         disperser.failedMillis = nowMillis;
         boolean again = nowMillis - Math.max(failedMillis, opensMillis) < AVOIDED_MILLIS;
         failedMillis = nowMillis;
-        if (handedMillis >= closedMillis && (again || cause == Cause.LACK_OF_ROOM || candidates.size() == 1)) {
+        if (handedMillis >= closedMillis && (again || cause == Cause.FULL_LINK || candidates.size() == 1)) {
             pauseMillis = nowMillis - opensMillis < AVOIDED_MILLIS
                     ? Math.min(PAUSE_GROWTH * pauseMillis, AVOIDED_MILLIS)
                     : leastMillis;
             closedMillis = nowMillis;
-            closedForLackOfRoom = cause == Cause.LACK_OF_ROOM;
             ownLaneOnProbation = true;
             opensMillis = nowMillis + (cause == Cause.DISPERSER ? AVOIDED_MILLIS : pauseMillis);
         }
@@ -191,7 +192,7 @@ final class DisperserChoice {
 
     /** The dispersers may be blameless, so the pause is no longer than if the ledger had been late when they failed. */
     void shortenPause() {
-        opensMillis = Math.min(opensMillis, Math.max(closedMillis + pauseMillis, congestedMillis + leastMillis));
+        opensMillis = Math.min(opensMillis, closedMillis + pauseMillis);
     }
 
     void onPromptInOwnLane() {
@@ -206,14 +207,6 @@ final class DisperserChoice {
     long graceMillis(long nowMillis) {
         boolean isNeeded = nowMillis - Math.max(gracedMillis, savedLateMillis) < graceMillis + 2 * leastMillis;
         return isNeeded && nowMillis - gracedMillis < 2 * AVOIDED_MILLIS ? graceMillis : 0;
-    }
-
-    /** The shortcut draws on the spare, which overloaded executors give up first. A return would only be late again. */
-    void onCongestion(long nowMillis) {
-        if (nowMillis < opensMillis && closedForLackOfRoom) {
-            congestedMillis = nowMillis;
-            opensMillis = Math.max(opensMillis, nowMillis + leastMillis);
-        }
     }
 
     void onSavedByDisperser() {

@@ -48,9 +48,6 @@ public final class Parcel {
     /** Whether the parcel has left a silent disperser for another, which it does only once. */
     boolean hedged;
 
-    /** Whether its disperser has taken back its promises since it was handed the parcel. */
-    boolean withdrawn;
-
     /** How often it has left a disperser for any reason. */
     int moves;
 

@@ -62,10 +62,6 @@ public final class SendWindow {
         return weight;
     }
 
-    boolean holdsLittle() {
-        return weight <= narrowest;
-    }
-
     long reserved() {
         return reserved;
     }

@@ -13,6 +13,7 @@ import granary.protocol.message.ClientMessage.SubmitReply.Intent;
 import granary.protocol.port.Host;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -100,24 +101,17 @@ final class Shortcut {
         disperser.heardMillis = nowMillis;
         choice.onAdvice(reply.lanes(), nowMillis);
         choice.onSignOfLife(disperser, nowMillis);
-        boolean withdrawn = reply.intent() == Intent.WITHDRAWN;
-        if (withdrawn) {
-            choice.onFailure(disperser, nowMillis, Cause.LACK_OF_ROOM, nowMillis);
-        }
-        for (long number : withdrawn ? List.copyOf(parcels.keySet()) : reply.parcels()) {
+        disperser.backlogged = reply.backlogged();
+        for (long number : reply.parcels()) {
             Parcel parcel = parcels.get(number);
             if (parcel == null || !disperser.equals(parcel.disperser)) {
                 continue;
             }
-            parcel.withdrawn |= withdrawn;
             if (reply.intent() == Intent.REFUSED) {
                 choice.onRefusal(disperser, nowMillis);
                 moveOn(parcel);
-                if (parcel.disperser == null) {
-                    choice.onFailure(disperser, parcel.handedMillis, Cause.LACK_OF_ROOM, nowMillis);
-                }
             } else if (parcel.intent != Intent.BEST_EFFORT) {
-                parcel.intent = withdrawn || linkFull ? Intent.BEST_EFFORT : reply.intent();
+                parcel.intent = linkFull ? Intent.BEST_EFFORT : reply.intent();
             }
         }
         return true;
@@ -170,9 +164,10 @@ final class Shortcut {
     /** The parcel is about to be copied into the own lane. */
     void onFailure(Parcel parcel, long nowMillis) {
         if (parcel.disperser != null) {
-            Cause cause = parcel.intent == Intent.BEST_EFFORT || linkFull
-                    ? Cause.LACK_OF_ROOM
-                    : ledger.progress().isStrained(nowMillis) ? Cause.LATE_LEDGER : Cause.DISPERSER;
+            boolean isProven =
+                    parcel.intent != Intent.BEST_EFFORT && !ledger.progress().isStrained(nowMillis);
+            Cause cause = linkFull ? Cause.FULL_LINK : isProven ? Cause.DISPERSER : Cause.UNKNOWN;
+            host.monitor().count("client.left_disperser." + cause.name().toLowerCase(Locale.ROOT), 1);
             choice.onFailure(parcel.disperser, parcel.handedMillis, cause, nowMillis);
             parcel.disperser = null;
         }
@@ -213,8 +208,12 @@ final class Shortcut {
         choice.onOwnLaneNoBetter(nowMillis);
     }
 
-    void onCongestion(long nowMillis) {
-        choice.onCongestion(nowMillis);
+    /** Whether new parcels would go to a disperser that has promised earlier ones, and whose lane has no backlog. */
+    boolean hasRoomInLane(long nowMillis) {
+        return !linkFull
+                && choice.choose(null, nowMillis)
+                        .filter(disperser -> disperser.heardMillis != LedgerClock.NEVER && !disperser.backlogged)
+                        .isPresent();
     }
 
     /** One of the parcel's transactions has run. */

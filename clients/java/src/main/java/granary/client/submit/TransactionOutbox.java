@@ -300,9 +300,6 @@ public final class TransactionOutbox implements OpenOutcomeQueries<PendingTransa
                 .filter(parcel -> parcel.disperser != null)
                 .findFirst()
                 .ifPresent(oldest -> ledger.progress().onOldestWaiting(shortcut.countsFromMillis(oldest)));
-        if (executionLags()) {
-            shortcut.onCongestion(nowMillis);
-        }
         List<Parcel> launched = dueForReview(nowMillis);
         // A client that was held up itself has yet to read the replies that came meanwhile.
         boolean isPunctual = nowMillis - reviewDueMillis <= REVIEW_MILLIS;
@@ -329,9 +326,7 @@ public final class TransactionOutbox implements OpenOutcomeQueries<PendingTransa
         if (searchDue || nowMillis >= parcel.overdueMillis) {
             onDeadline(parcel, congested, nowMillis);
         }
-        // A light member's copies cost little, and should not queue behind those of the members that swamp the lane.
-        boolean isDue = parcel.late || (parcel.withdrawn && window.holdsLittle());
-        boolean promiseWithdrawn = isDue && parcel.disperser != null && !entrusted;
+        boolean promiseWithdrawn = parcel.late && parcel.disperser != null && !entrusted;
         if (promiseWithdrawn || (passedOver && isMissing(parcel))) {
             parcel.overdueMillis = nowMillis + receiptDeadlineMillis;
             copy(parcel, nowMillis);
@@ -374,11 +369,14 @@ public final class TransactionOutbox implements OpenOutcomeQueries<PendingTransa
                 .toList();
     }
 
-    /** Only execution's lag can hold a member below its reservation. Liars can make receipts late, and so cause a backlog. */
+    /**
+     * Only execution's lag can hold a member below its reservation. Liars can make receipts late, and so cause a backlog. A ledger that is late
+     * and still takes all that the lane offers would gain nothing from a narrower window.
+     */
     private void backOff(boolean congested) {
-        if (executionLags() || (congested && window.getsItsReservation())) {
+        if ((executionLags() || (congested && window.getsItsReservation()))
+                && !shortcut.hasRoomInLane(clock.steadyMillis())) {
             window.narrow();
-            shortcut.onCongestion(clock.steadyMillis());
         }
     }
 

@@ -39,7 +39,7 @@ public final class BackPressure {
         leastExcessWindow = epoch.capacity().scaled(LEAST_EXCESS_WINDOW);
         excessQueueMillis = EXCESS_QUEUE_DELAYS * epoch.timing().delayMillis();
         rate = new ExecutionRate(progress);
-        ordered = new OrderedWeights(epoch.capacity(), chain);
+        ordered = new OrderedWeights(epoch, chain);
     }
 
     public void report(NodeId executor, Progress report) {
@@ -68,9 +68,9 @@ public final class BackPressure {
                 mayHope(tip, view) ? queueAbove(progress.heightKnownToAll(), tip) : cautiousQueue(tip, view);
         long excessWindow = leastExcessWindow + rate.weightPerSecond() * excessQueueMillis / 1000;
         boolean fewAreAhead = progress.steadyHeight() - CATCHING_UP_BLOCKS > progress.heightKnownToAll();
+        UnexecutedWeight ofShortcuts = fewAreAhead ? queueForLeader(tip, view) : queue;
         return new SpareRoom(
-                (fewAreAhead ? queueForLeader(tip, view) : queue).spareRoom(),
-                Math.min(queue.spareRoom(), excessWindow - queue.weight()));
+                ofShortcuts, ofShortcuts.spareRoom(), Math.min(queue.spareRoom(), excessWindow - queue.weight()));
     }
 
     /**
@@ -79,7 +79,8 @@ public final class BackPressure {
      */
     boolean allows(Block block, BlockBudget charged, Ancestry.Known ancestry) {
         UnexecutedWeight queue = queueAbove(progress.vouchedHeight(), ancestry);
-        if (charged.spareWeight() > Math.max(0, queue.spareRoom())) {
+        if (charged.spareWeight() - queue.weightInWindowsOfShortcuts(block.batches())
+                > Math.max(0, queue.spareRoom())) {
             return false;
         }
         for (BatchHeader batch : block.batches()) {

@@ -196,7 +196,9 @@ final class BatchSelection {
 
     private boolean fitsSpare(BatchHeader batch) {
         long room = queue.isShortcutOfReserved(batch) ? spareRoom.forShortcuts() : spareRoom.forExcess();
-        return budget.allows(batch) && budget.weight() + batch.weight() <= room;
+        return budget.allows(batch)
+                && (budget.weight() + batch.weight() <= room
+                        || spareRoom.queue().isInWindowOfShortcut(batch));
     }
 
     /**
@@ -272,6 +274,7 @@ final class BatchSelection {
         if (added) {
             budget.charge(entry.header());
             queue.add(entry.header().disperser(), entry.header().weight());
+            spareRoom.queue().add(entry.header().disperser(), entry.header().weight());
             lane.certificateBytes += certificate.bytes() - bytesBefore;
             lane.weight += entry.header().weight();
         }

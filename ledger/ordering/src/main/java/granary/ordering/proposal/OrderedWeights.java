@@ -3,7 +3,7 @@ package granary.ordering.proposal;
 import granary.ordering.chain.FinalizedChain;
 import granary.protocol.certificate.BatchHeader;
 import granary.protocol.chain.Block;
-import granary.protocol.genesis.Capacity;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.Principal;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -29,7 +29,8 @@ final class OrderedWeights {
         long weight;
     }
 
-    private final Capacity capacity;
+    private final Epoch epoch;
+    private final long maxWeight;
     private final FinalizedChain chain;
     private final Map<Principal, History> histories = new LinkedHashMap<>();
 
@@ -39,8 +40,9 @@ final class OrderedWeights {
     private long countedHeight;
     private long countedWeight;
 
-    OrderedWeights(Capacity capacity, FinalizedChain chain) {
-        this.capacity = capacity;
+    OrderedWeights(Epoch epoch, FinalizedChain chain) {
+        this.epoch = epoch;
+        maxWeight = UnexecutedWeight.maxWeight(epoch);
         this.chain = chain;
         startAbove(chain.head().height());
     }
@@ -55,7 +57,8 @@ final class OrderedWeights {
             History history = historyOf(batch.disperser());
             history.batches.addLast(new Ordered(block.height(), batch.weight()));
             history.weight += batch.weight();
-            while (history.weight - history.batches.getFirst().weight() >= UnexecutedWeight.sharedWindow(capacity)) {
+            while (history.weight - history.batches.getFirst().weight()
+                    >= UnexecutedWeight.sharedWindow(epoch.capacity())) {
                 history.weight -= history.batches.removeFirst().weight();
             }
         }
@@ -64,7 +67,7 @@ final class OrderedWeights {
     /** Returns the queue of the final batches above this height. It counts as full while some of it is still to be read. */
     UnexecutedWeight above(long height) {
         readBackTo(height);
-        var queue = new UnexecutedWeight(capacity);
+        var queue = new UnexecutedWeight(epoch);
         histories.forEach((lane, history) -> queue.add(
                 lane,
                 history.batches.reversed().stream()
@@ -83,7 +86,7 @@ final class OrderedWeights {
 
     /** Whatever lies below the longest possible queue has run, even if no executor has said so yet. */
     private boolean hasMoreToRead(long height) {
-        return !hasCountedAbove(height) && countedWeight < UnexecutedWeight.maxWeight(capacity);
+        return !hasCountedAbove(height) && countedWeight < maxWeight;
     }
 
     private void readBackTo(long height) {

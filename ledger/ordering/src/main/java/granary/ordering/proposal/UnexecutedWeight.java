@@ -4,15 +4,18 @@ import granary.protocol.certificate.BatchHeader;
 import granary.protocol.chain.Block;
 import granary.protocol.chain.BlockBudget;
 import granary.protocol.genesis.Capacity;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.MemberId;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Principal;
+import granary.protocol.genesis.ProtocolVersions;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
  * The weight that is ordered and has not run, lane by lane, and the windows that limit it. The spare is given up first.
- * Reserved batches then share a wider window. When that is full too, each member still has a window of its own, which
+ * Reserved batches then share a wider window. When that is full too, each lane still has a window of its own, which
  * no other lane can fill. The sizes here are for the standard capacity, and {@linkplain Capacity#scaled grow with it}.
  */
 final class UnexecutedWeight {
@@ -28,14 +31,16 @@ final class UnexecutedWeight {
     /** So many lanes in the queue are a crowd, since one full batch of each would fill the standard shared window. */
     private static final int CROWD = SHARED_WINDOW / BatchHeader.MAX_WEIGHT;
 
+    private final Epoch epoch;
     private final Capacity capacity;
     private final int sharedWindow;
     private final Map<Principal, Long> laneWeights = new HashMap<>();
     private long weight;
     private int busyLanes;
 
-    UnexecutedWeight(Capacity capacity) {
-        this.capacity = capacity;
+    UnexecutedWeight(Epoch epoch) {
+        this.epoch = epoch;
+        capacity = epoch.capacity();
         sharedWindow = sharedWindow(capacity);
     }
 
@@ -44,10 +49,10 @@ final class UnexecutedWeight {
     }
 
     /** Returns the most that the windows let the queue weigh. */
-    static long maxWeight(Capacity capacity) {
-        return sharedWindow(capacity)
-                + capacity.reservations().stream()
-                        .mapToLong(reserved -> ownWindow(capacity, reserved))
+    static long maxWeight(Epoch epoch) {
+        return sharedWindow(epoch.capacity())
+                + epoch.lanes().stream()
+                        .mapToLong(lane -> ownWindow(epoch, lane))
                         .sum();
     }
 
@@ -61,9 +66,7 @@ final class UnexecutedWeight {
     /** Leaves no room in any window. */
     void fill() {
         weight += sharedWindow;
-        for (int member = 0; member < capacity.reservations().size(); member++) {
-            add(new MemberId(member), sharedWindow);
-        }
+        epoch.lanes().forEach(lane -> add(lane, sharedWindow));
     }
 
     long weight() {
@@ -80,12 +83,30 @@ final class UnexecutedWeight {
         return capacity.scaled(SPARE_WINDOW) - weight;
     }
 
-    /** A shorter queue admits whatever a longer one does. A storage node's lane has no window of its own. */
+    /** A shorter queue admits whatever a longer one does. */
     boolean admits(BatchHeader batch) {
-        return weight + batch.weight() <= sharedWindow
-                || (batch.disperser() instanceof MemberId member
-                        && laneWeights.getOrDefault(member, 0L) + batch.weight()
-                                <= ownWindow(capacity, capacity.reservations().get(member.index())));
+        return weight + batch.weight() <= sharedWindow || fitsOwnWindow(batch);
+    }
+
+    /** Whether the batch is in a shared lane's own window. It then stands for its members' reserved batches, and needs no room in the spare's. */
+    boolean isInWindowOfShortcut(BatchHeader batch) {
+        return batch.disperser() instanceof NodeId && fitsOwnWindow(batch);
+    }
+
+    /** How much of these batches the shared lanes' own windows cover. */
+    long weightInWindowsOfShortcuts(List<BatchHeader> batches) {
+        return epoch.dispersers().stream()
+                .mapToLong(lane -> Math.min(
+                        Math.max(0, ownWindow(epoch, lane) - laneWeights.getOrDefault(lane, 0L)),
+                        batches.stream()
+                                .filter(batch -> batch.disperser().equals(lane))
+                                .mapToLong(BatchHeader::weight)
+                                .sum()))
+                .sum();
+    }
+
+    private boolean fitsOwnWindow(BatchHeader batch) {
+        return laneWeights.getOrDefault(batch.disperser(), 0L) + batch.weight() <= ownWindow(epoch, batch.disperser());
     }
 
     /**
@@ -101,8 +122,19 @@ final class UnexecutedWeight {
                         || queued + batch.weight() <= sharedWindow / busyLanes);
     }
 
-    /** A member's own window is as deep as its reservation, which is what its client keeps under way. */
-    private static long ownWindow(Capacity capacity, int reservedPerSecond) {
-        return Math.min(Block.maxWeight(capacity), BlockBudget.depthOf(reservedPerSecond));
+    /**
+     * A member's own window is as deep as its reservation, which is what its client keeps under way. From version 3 a shared lane has a quarter of
+     * its members' windows, so that those of all shared lanes together are about as wide as the shared window.
+     */
+    private static long ownWindow(Epoch epoch, Principal lane) {
+        Capacity capacity = epoch.capacity();
+        long depth = switch (lane) {
+            case MemberId(int member) -> BlockBudget.depthOf(capacity.reservationOf(member));
+            case NodeId node ->
+                epoch.version() < ProtocolVersions.THIRD
+                        ? 0
+                        : BlockBudget.depthOf(capacity.reservedThrough(node.index()) / 4);
+        };
+        return Math.min(Block.maxWeight(capacity), depth);
     }
 }

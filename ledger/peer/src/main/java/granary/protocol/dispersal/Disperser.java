@@ -301,6 +301,15 @@ public final class Disperser {
                 : clock.steadyMillis() - dispersals.firstEntry().getValue().sentMillis;
     }
 
+    /** The weight of the batches that are under way, and were cut before that ledger time. */
+    public long weightCutBefore(long ledgerMillis) {
+        return dispersals.values().stream()
+                .map(dispersal -> dispersal.signed.header())
+                .filter(header -> header.cutMillis() + backdateMillis() < ledgerMillis)
+                .mapToLong(BatchHeader::weight)
+                .sum();
+    }
+
     /** No batch overtakes one whose timer is late, since holders take a batch that is not full for its lane's last in the tick. */
     private void leaveAt(long steadyMillis, Runnable sending) {
         leaving.add(sending);
@@ -322,9 +331,12 @@ public final class Disperser {
 
     /** The cut time always rises, so the same bytes cut twice are two batches. */
     private long nextCutTime() {
-        long backdateMillis = Math.min(BACKDATE_MILLIS, epoch.timing().batchLifetimeMillis() / 8);
-        lastCutTimeMillis = Math.max(owner.ledgerMillis() - backdateMillis, lastCutTimeMillis + 1);
+        lastCutTimeMillis = Math.max(owner.ledgerMillis() - backdateMillis(), lastCutTimeMillis + 1);
         return lastCutTimeMillis;
+    }
+
+    private long backdateMillis() {
+        return Math.min(BACKDATE_MILLIS, epoch.timing().batchLifetimeMillis() / 8);
     }
 
     /** Runs as a task, so a slow signer holds up nothing else. It returns empty if the signer is unavailable. */

@@ -54,17 +54,16 @@ public sealed interface ClientMessage extends Message {
      * it from version 3 on.
      *
      * @param lanes how many of the charter's dispersers it advises members to use at the present load, or 0 for all
+     * @param backlogged whether its batches wait for room in the ledger, so that a client would gain nothing by sending more
      */
-    record SubmitReply(Intent intent, List<Long> parcels, int lanes) implements ClientMessage {
+    record SubmitReply(Intent intent, List<Long> parcels, int lanes, boolean backlogged) implements ClientMessage {
         public enum Intent {
             /** It keeps them until they are ordered, so a copy gains nothing while the ledger is late. */
             PROMISED,
-            /** It tries for one receipt deadline, because its lane is oversubscribed, or some of the transactions cannot run. */
+            /** It tries for one receipt deadline, because some of the transactions cannot run. */
             BEST_EFFORT,
-            /** It has dropped them, because it has no room, is behind the chain, or has a lane that leaders pass over. */
-            REFUSED,
-            /** Its lane has become oversubscribed or passed over, so all that it has promised is now a best effort. This names no parcels. */
-            WITHDRAWN
+            /** It has dropped them, because it has no room or is behind the chain. */
+            REFUSED
         }
 
         public SubmitReply {
@@ -74,7 +73,7 @@ public sealed interface ClientMessage extends Message {
         }
 
         public SubmitReply(Intent intent, List<Long> parcels) {
-            this(intent, parcels, 0);
+            this(intent, parcels, 0, false);
         }
     }
 

@@ -59,10 +59,11 @@ final class ClientWire {
     static Client.Builder encode(ClientMessage message) {
         Client.Builder out = Client.newBuilder();
         return switch (message) {
-            case SubmitReply(var intent, var parcels, var lanes) ->
+            case SubmitReply(var intent, var parcels, var lanes, var backlogged) ->
                 out.setSubmitReply(Client.SubmitReply.newBuilder()
                         .setIntent(intent.ordinal())
                         .setLanes(lanes)
+                        .setBacklogged(backlogged)
                         .addAllParcels(parcels));
             case Submit(var parcel, var transactions) ->
                 out.setSubmit(Client.Submit.newBuilder()
@@ -149,7 +150,8 @@ final class ClientWire {
                 new SubmitReply(
                         intentOf(in.getSubmitReply().getIntent()),
                         in.getSubmitReply().getParcelsList(),
-                        in.getSubmitReply().getLanes());
+                        in.getSubmitReply().getLanes(),
+                        in.getSubmitReply().getBacklogged());
             case WATCH -> new Watch(unpackAll(bounded(in.getWatch().getKeysList()), TransactionKey::read));
             case OUTCOMES ->
                 new Outcomes(

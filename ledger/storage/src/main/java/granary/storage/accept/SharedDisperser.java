@@ -2,6 +2,7 @@ package granary.storage.accept;
 
 import granary.protocol.certificate.BatchHeader;
 import granary.protocol.chain.Block;
+import granary.protocol.chain.BlockBudget;
 import granary.protocol.chain.ChainSegment;
 import granary.protocol.codec.Bytes;
 import granary.protocol.dispersal.Disperser;
@@ -10,6 +11,7 @@ import granary.protocol.genesis.ClientId;
 import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Timing;
+import granary.protocol.limit.TokenBucket;
 import granary.protocol.message.ClientMessage.Submit;
 import granary.protocol.message.ClientMessage.SubmitReply.Intent;
 import granary.protocol.message.StorageMessage;
@@ -22,12 +24,15 @@ import granary.storage.store.PieceStore;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /**
  * Batches and disperses transactions in this node's lane. It serves the members that the charter assigns to it, and some others as
  * <b>guests</b>, within their reservations. It tells each client whether it will keep a parcel until it is ordered, so that
- * the client need not copy it while the ledger is late. No guarantee depends on that word.
+ * the client need not copy it while the ledger is late. It also tells them when its lane has a <b>backlog</b>, so that they
+ * keep theirs to themselves. No guarantee depends on either word.
  */
 public final class SharedDisperser implements Disperser.Owner {
     /** All members' waiting transactions share this limit. No member gets more than a client has in flight. */
@@ -39,8 +44,8 @@ public final class SharedDisperser implements Disperser.Owner {
     /** The transactions of all guests that may wait at a disperser. */
     private static final int MAX_WAITING_BYTES_OF_GUESTS = 16 << 20;
 
-    /** A lane that so many members oversubscribe refuses parcels for two receipt deadlines, so that each member turns to its reservation. */
-    private static final int SWAMPING_MEMBERS = 3;
+    /** The lane has a backlog while blocks have passed over more than this weight of its batches. It grows with the capacity. */
+    private static final int BACKLOG_WEIGHT = 2 * BatchHeader.MAX_WEIGHT;
 
     private final class ClientSubmission implements Submission {
         private final ClientId client;
@@ -69,14 +74,9 @@ public final class SharedDisperser implements Disperser.Owner {
 
         @Override
         public boolean isWanted() {
-            // The clients of a swamped lane have been told to copy what waits in it.
-            if (replies.areSent() && takenMillis <= swampedMillis) {
-                return false;
-            }
             Timing timing = identity.epoch().timing();
-            boolean isKept = promised && takenMillis > withdrawnMillis;
             return host.clock().steadyMillis() - takenMillis
-                    < (isKept ? timing.batchLifetimeMillis() : timing.receiptDeadlineMillis());
+                    < (promised ? timing.batchLifetimeMillis() : timing.receiptDeadlineMillis());
         }
 
         /**
@@ -100,16 +100,10 @@ public final class SharedDisperser implements Disperser.Owner {
     private final StorageReadiness readiness;
     private final Disperser disperser;
     private final SubmitReplies replies;
-    private final SubmitRates rates;
     private final LanesNeeded lanes;
-    private final LaneStarvation starvation;
-
-    private long swampedMillis = Long.MIN_VALUE / 2;
-
-    /** When the node last took back all its promises. */
-    private long withdrawnMillis = Long.MIN_VALUE;
-
+    private final Map<Integer, TokenBucket> guestRates = new TreeMap<>();
     private final long maxWaitingBytesEach;
+    private boolean backlogged;
 
     public SharedDisperser(
             NodeIdentity identity, Host host, PieceStore pieceStore, LaneQuotas quotas, StorageReadiness readiness) {
@@ -120,9 +114,7 @@ public final class SharedDisperser implements Disperser.Owner {
         this.readiness = readiness;
         disperser = new Disperser(identity.self(), identity.signer(), identity.verifier(), host, 1, this);
         lanes = new LanesNeeded(identity.epoch(), host.clock().steadyMillis());
-        replies = new SubmitReplies(host, identity.epoch(), lanes::advice);
-        starvation = new LaneStarvation(identity.epoch(), identity.self());
-        rates = new SubmitRates(identity.epoch());
+        replies = new SubmitReplies(host, identity.epoch(), lanes::advice, () -> backlogged);
         int members = Collections.frequency(
                 identity.epoch().capacity().dispersers(), identity.self().index());
         maxWaitingBytesEach = identity.epoch()
@@ -136,18 +128,13 @@ public final class SharedDisperser implements Disperser.Owner {
         if (!epoch.hasLane(identity.self())
                 || epoch.disperserOf(client.member()).isEmpty()) {
             host.monitor().blame(client, Fault.UNEXPECTED_MESSAGE);
-        } else if (hasRoomFor(client.member(), nowMillis) && (isWorking() || !replies.areSent())) {
+        } else if (hasRoomFor(client.member(), nowMillis) && (readiness.maySign() || !replies.areSent())) {
             int weight = weightOf(submit);
-            rates.charge(client.member(), weight, nowMillis);
-            int oversubscribers = rates.oversubscribers(nowMillis);
-            boolean oversubscribed = oversubscribers > 0;
-            if (oversubscribers >= SWAMPING_MEMBERS) {
-                swampedMillis = nowMillis;
-                withdrawPromises();
+            if (isGuest(client.member())) {
+                rateOfGuest(client.member(), nowMillis).spend(weight, nowMillis);
             }
-            boolean promised = replies.areSent() && submit.parcel() != Submit.UNNUMBERED && !oversubscribed;
+            boolean promised = replies.areSent() && submit.parcel() != Submit.UNNUMBERED;
             lanes.onSubmit(weight, nowMillis);
-            starvation.onSubmit(ledgerMillis());
             replies.add(client, submit.parcel(), promised ? Intent.PROMISED : Intent.BEST_EFFORT);
             disperser.submit(new ClientSubmission(client, submit, promised));
         } else {
@@ -162,10 +149,10 @@ public final class SharedDisperser implements Disperser.Owner {
         return Math.max(submit.transactions().size(), bytes / BatchHeader.BYTES_PER_UNIT);
     }
 
-    private boolean isWorking() {
-        boolean isSwamped = host.clock().steadyMillis() - swampedMillis
-                < 2 * identity.epoch().timing().receiptDeadlineMillis();
-        return readiness.maySign() && !starvation.isStarved() && !isSwamped;
+    private TokenBucket rateOfGuest(int member, long nowMillis) {
+        int perSecond = identity.epoch().capacity().reservationOf(member);
+        return guestRates.computeIfAbsent(
+                member, _ -> new TokenBucket(perSecond, BlockBudget.depthOf(perSecond), nowMillis));
     }
 
     private boolean hasRoomFor(int member, long nowMillis) {
@@ -177,7 +164,7 @@ public final class SharedDisperser implements Disperser.Owner {
                 .mapToLong(disperser::waitingBytesOf)
                 .sum();
         return isWelcome(member)
-                && rates.isWithinReservation(member, nowMillis)
+                && rateOfGuest(member, nowMillis).waitMillis(nowMillis) == 0
                 && ofGuests < identity.epoch().capacity().scaled(MAX_WAITING_BYTES_OF_GUESTS);
     }
 
@@ -211,28 +198,19 @@ public final class SharedDisperser implements Disperser.Owner {
         if (disperser.oldestWaitMillis() > 2 * identity.epoch().timing().receiptDeadlineMillis()) {
             lanes.onBacklog(host.clock().steadyMillis());
         }
-        boolean wasStarved = starvation.isStarved();
         for (Block block : segment.blocks()) {
             lanes.onFinal(block, host.clock().steadyMillis());
-            starvation.onFinal(block, quotas.unorderedBatches(identity.self()) > 0);
             for (BatchHeader batch : block.batches()) {
                 if (batch.disperser().equals(identity.self())) {
                     disperser.onOrdered(batch.id());
                 }
             }
         }
-        if (starvation.isStarved() && !wasStarved) {
-            withdrawPromises();
-        }
-    }
-
-    private void withdrawPromises() {
-        withdrawnMillis = host.clock().steadyMillis();
-        replies.withdrawPromises();
-    }
-
-    public void onDisconnected(ClientId client) {
-        replies.forget(client);
+        // A batch that is certified and proposed without delay is in a block within this time.
+        Timing timing = identity.epoch().timing();
+        long dueMillis = 2 * timing.tickMillis() + 3 * timing.delayMillis();
+        backlogged = disperser.weightCutBefore(segment.last().timeMillis() - dueMillis)
+                > identity.epoch().capacity().scaled(BACKLOG_WEIGHT);
     }
 
     public void onWanted(NodeId holder, PiecesWanted wanted) {

@@ -9,10 +9,9 @@ import granary.protocol.message.ClientMessage.SubmitReply;
 import granary.protocol.port.Host;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 
 /** Tells a disperser's clients what it does with their parcels. Refusals leave at once, and the other replies once a tick. */
@@ -22,11 +21,12 @@ final class SubmitReplies {
     private final Host host;
     private final Epoch epoch;
     private final IntSupplier lanes;
+    private final BooleanSupplier backlogged;
     private final Map<Subject, List<Long>> waiting = new LinkedHashMap<>();
-    private final Set<ClientId> promised = new LinkedHashSet<>();
     private boolean due;
 
-    SubmitReplies(Host host, Epoch epoch, IntSupplier lanes) {
+    SubmitReplies(Host host, Epoch epoch, IntSupplier lanes, BooleanSupplier backlogged) {
+        this.backlogged = backlogged;
         this.lanes = lanes;
         this.host = host;
         this.epoch = epoch;
@@ -48,9 +48,6 @@ final class SubmitReplies {
                 sendWaiting();
             });
         }
-        if (intent == SubmitReply.Intent.PROMISED) {
-            promised.add(client);
-        }
         var subject = new Subject(client, intent);
         List<Long> parcels = waiting.computeIfAbsent(subject, _ -> new ArrayList<>());
         parcels.add(parcel);
@@ -60,19 +57,6 @@ final class SubmitReplies {
         }
     }
 
-    void withdrawPromises() {
-        if (promised.isEmpty()) {
-            return;
-        }
-        sendWaiting();
-        promised.forEach(client -> send(new Subject(client, SubmitReply.Intent.WITHDRAWN), List.of()));
-        promised.clear();
-    }
-
-    void forget(ClientId client) {
-        promised.remove(client);
-    }
-
     private void sendWaiting() {
         waiting.forEach(this::send);
         waiting.clear();
@@ -80,7 +64,10 @@ final class SubmitReplies {
 
     private void send(Subject subject, List<Long> parcels) {
         if (host.network().hasRoom(subject.client())) {
-            host.network().send(subject.client(), new SubmitReply(subject.intent(), parcels, lanes.getAsInt()));
+            host.network()
+                    .send(
+                            subject.client(),
+                            new SubmitReply(subject.intent(), parcels, lanes.getAsInt(), backlogged.getAsBoolean()));
         }
     }
 }
