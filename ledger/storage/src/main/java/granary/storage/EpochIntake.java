@@ -56,7 +56,8 @@ final class EpochIntake {
             PieceStore pieceStore,
             PieceCache cache,
             PieceBacklog missed,
-            StorageReadiness readiness) {
+            StorageReadiness readiness,
+            Runnable awaitsBlocks) {
         scope = new HostScope(lasting);
         Host host = scope.host();
         quotas = new LaneQuotas(identity.epoch(), host.clock(), pieceStore);
@@ -66,7 +67,7 @@ final class EpochIntake {
         sharers = new LaneSharers(host, identity.epoch().timing());
         forwarder = new PieceForwarder(identity, host, quotas, pieceStore);
         receiver = new PieceReceiver(identity, host, quotas, pieceStore, cache, missed, acknowledger, forwarder);
-        disperser = new SharedDisperser(identity, host, pieceStore, quotas, readiness);
+        disperser = new SharedDisperser(identity, host, pieceStore, quotas, readiness, awaitsBlocks);
         fromLastIncarnation = pieceStore.unorderedIn(identity.epoch());
     }
 

@@ -133,7 +133,9 @@ public final class StorageNode implements NodeMachine {
                 retention::sealedBlock);
         pieceCheck = new PieceCheck(identity, disk, pieceStore, retention::findAbsentPieces);
         scrubber = new DatabaseScrubber(upkeep.host(), pace, disk, DatabaseScrubber.Repairs.NONE);
-        intake = identity.isSeated() ? new EpochIntake(identity, host, pieceStore, cache, missed, readiness) : null;
+        intake = identity.isSeated()
+                ? new EpochIntake(identity, host, pieceStore, cache, missed, readiness, retention::hurry)
+                : null;
         hasLeft = identity.role() == Role.LEAVER;
     }
 
@@ -171,7 +173,7 @@ public final class StorageNode implements NodeMachine {
         volumeRepairer.enter(identity);
         packer.enter(identity.verifier());
         if (identity.isSeated()) {
-            var next = new EpochIntake(identity, host, pieceStore, cache, missed, readiness);
+            var next = new EpochIntake(identity, host, pieceStore, cache, missed, readiness, retention::hurry);
             withIntake(next::keepSuspensionsOf);
             intake = next;
         }

@@ -20,8 +20,8 @@ public final class OrderingProgress {
     /** Other blocks, and all while the ledger is late, move the reach by this percentage of the time between them. */
     private static final int DOUBTFUL_PERCENT = 50;
 
-    /** While seals have lately lagged by a whole deadline, every block moves the reach by only this percentage of that time. Copies would make it later. */
-    private static final int OVERLOADED_PERCENT = 25;
+    /** While the ledger is strained, every block moves the reach by only this percentage of that time. Copies would make it later. */
+    private static final int STRAINED_PERCENT = 25;
 
     /** For how long after a quorum has confirmed that seals lag, one executor's late seals are taken at face value. */
     private static final long LAG_BELIEVED_MILLIS = 5000;
@@ -92,12 +92,12 @@ public final class OrderingProgress {
         idleFromMillis = wasIdle ? nowMillis : mayBeLast ? nowMillis + longestBusyGapMillis() : Long.MAX_VALUE;
         lastWorked = worked;
         promptInARow = prompt && views == blocks ? promptInARow + 1 : 0;
-        boolean isSound = !isLedgerLate(nowMillis) || (promptInARow >= PROMPT_AGAIN && !isOverloaded(nowMillis));
+        boolean isSound = !isStrained(nowMillis) && (!isLedgerLate(nowMillis) || promptInARow >= PROMPT_AGAIN);
         if (!heldBack) {
             long stepMillis = isSound && (worked || onTime)
                     ? ticksMillis * PROMPT_PERCENT / 100
                     : Math.min(elapsedMillis, 4 * ticksMillis)
-                            * (isOverloaded(nowMillis) ? OVERLOADED_PERCENT : DOUBTFUL_PERCENT)
+                            * (isStrained(nowMillis) ? STRAINED_PERCENT : DOUBTFUL_PERCENT)
                             / 100;
             reachMillis = Math.max(reachMillis, Math.min(reachMillis + stepMillis, dueMillis - allowanceMillis()));
             limitBacklog(worked, nowMillis);
@@ -116,7 +116,12 @@ public final class OrderingProgress {
 
     /** Whether the ledger is late for a lack of capacity: seals have lately lagged by a whole deadline, or at all on a crowded machine. */
     public boolean isStrained(long nowMillis) {
-        return isOverloaded(nowMillis) || (crowded && isLedgerLate(nowMillis));
+        return isOverloaded(nowMillis) || isShortOfProcessors(nowMillis);
+    }
+
+    /** Whether seals have lately lagged while the client's own machine is crowded, which suggests that it shares that with the nodes. */
+    public boolean isShortOfProcessors(long nowMillis) {
+        return crowded && isLedgerLate(nowMillis);
     }
 
     /** Whether the latest blocks were all prompt, with no failed view among them. */

@@ -32,6 +32,12 @@ final class DisperserChoice {
     /** While the own lane is no quicker, a disperser is allowed at most this many receipt deadlines more than usual. */
     private static final int MOST_GRACE_DEADLINES = 4;
 
+    /** A member stays with a disperser that fails at most one parcel for every so many that it delivers. Any ledger has slow moments. */
+    private static final int DELIVERIES_PER_FAILURE = 10;
+
+    /** Deliveries excuse at most this many failures in a row, which are a second's parcels. */
+    private static final int MOST_EXCUSED = 60;
+
     /** The likeliest reason why a parcel was not ordered in time. */
     enum Cause {
         DISPERSER,
@@ -52,7 +58,15 @@ final class DisperserChoice {
         boolean backlogged;
 
         long heardMillis = LedgerClock.NEVER;
+
+        /** When the last of a parcel that relied on it was saved. */
+        long deliveredMillis = LedgerClock.NEVER;
+
         private long failedMillis = LedgerClock.NEVER;
+
+        /** When it last failed a parcel, even if that was excused. */
+        private long missedMillis = LedgerClock.NEVER;
+
         private long restsUntilMillis = LedgerClock.NEVER;
         private boolean silent;
 
@@ -72,6 +86,10 @@ final class DisperserChoice {
     private long closedMillis = LedgerClock.NEVER;
     private long opensMillis = LedgerClock.NEVER;
     private long pauseMillis;
+
+    /** The recent deliveries that have not yet excused a failure. */
+    private int deliveries;
+
     private Optional<Candidate> onTrial = Optional.empty();
     private int advisedLanes;
     private long advisedMillis = LedgerClock.NEVER;
@@ -124,7 +142,7 @@ final class DisperserChoice {
     Optional<Candidate> lastResort() {
         return candidates.stream()
                 .filter(each -> peerHealth.isUsable(each.node))
-                .min(Comparator.comparingLong(each -> Math.max(each.failedMillis, each.restsUntilMillis)));
+                .min(Comparator.comparingLong(each -> Math.max(each.missedMillis, each.restsUntilMillis)));
     }
 
     /** While fewer lanes suffice, the members share the first few dispersers. Those learn of a rise at different times, so the highest advice lasts a while. */
@@ -159,6 +177,11 @@ final class DisperserChoice {
      */
     void onFailure(Candidate disperser, long handedMillis, Cause cause, long nowMillis) {
         if (handedMillis < disperser.failedMillis) {
+            return;
+        }
+        disperser.missedMillis = nowMillis;
+        if (deliveries >= DELIVERIES_PER_FAILURE && cause != Cause.FULL_LINK) {
+            deliveries -= DELIVERIES_PER_FAILURE;
             return;
         }
         disperser.failedMillis = nowMillis;
@@ -209,13 +232,22 @@ final class DisperserChoice {
         return isNeeded && nowMillis - gracedMillis < 2 * AVOIDED_MILLIS ? graceMillis : 0;
     }
 
+    /** The whole of a parcel has been saved without a copy. */
+    void onDelivery(Candidate disperser, long nowMillis) {
+        disperser.deliveredMillis = nowMillis;
+        deliveries = Math.min(deliveries + 1, MOST_EXCUSED * DELIVERIES_PER_FAILURE);
+    }
+
     void onSavedByDisperser() {
         onTrial = Optional.empty();
     }
 
     /** The own lane saves nothing, so any disperser is better. One whose trial saved nothing either goes to the back. */
     void beginTrial(long nowMillis) {
-        onTrial.ifPresent(disperser -> disperser.failedMillis = nowMillis);
+        onTrial.ifPresent(disperser -> {
+            disperser.failedMillis = nowMillis;
+            disperser.missedMillis = nowMillis;
+        });
         onTrial = lastResort();
         opensMillis = Math.min(opensMillis, nowMillis);
     }

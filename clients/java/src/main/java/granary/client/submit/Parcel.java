@@ -42,6 +42,9 @@ public final class Parcel {
     /** When a disperser was last handed the parcel. */
     long handedMillis = LedgerClock.NEVER;
 
+    /** When the member's reservation alone would have got the parcel into a lane. That is later than its launch only beyond the reservation. */
+    long reservedMillis;
+
     /** What that disperser has said that it does with the parcel, if anything. */
     SubmitReply.@Nullable Intent intent;
 

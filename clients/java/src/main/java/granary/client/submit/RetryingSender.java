@@ -30,6 +30,9 @@ public final class RetryingSender implements Disperser.Owner {
      */
     private static final int TICKS_PER_BATCH = 2;
 
+    /** While the ledger is short of processors, batches are at least this many periods apart, since fewer and larger ones relieve it. */
+    private static final int PERIODS_IF_CROWDED = 3;
+
     /** One copy of a parcel's open transactions. */
     private final class Copy implements Submission {
         private final Parcel parcel;
@@ -264,7 +267,10 @@ public final class RetryingSender implements Disperser.Owner {
         boolean awaitsCopies = hasLeftShortcut
                 && host.clock().steadyMillis() - lastByShortcutMillis
                         <= timing.receiptDeadlineMillis() + timing.tickMillis();
-        return share.periodsToNextBatch(awaitsCopies ? 0 : underWay);
+        int periods = share.periodsToNextBatch(awaitsCopies ? 0 : underWay);
+        return ledger.progress().isShortOfProcessors(host.clock().steadyMillis())
+                ? Math.max(periods, PERIODS_IF_CROWDED)
+                : periods;
     }
 
     @Override

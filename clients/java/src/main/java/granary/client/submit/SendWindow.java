@@ -6,6 +6,7 @@ import granary.protocol.certificate.BatchHeader;
 import granary.protocol.chain.Block;
 import granary.protocol.chain.BlockBudget;
 import granary.protocol.genesis.Epoch;
+import granary.protocol.limit.TokenBucket;
 import granary.protocol.port.Clock;
 import granary.protocol.transaction.Transaction;
 
@@ -37,6 +38,8 @@ public final class SendWindow {
     private final long reservedInPeriod;
     private final long narrowest;
     private final long periodMillis;
+    private final int perSecond;
+    private final TokenBucket reservation;
     private long narrowedMillis = LedgerClock.NEVER;
     private long weight;
     private long weightBeside;
@@ -49,6 +52,8 @@ public final class SendWindow {
         this.clock = clock;
         widest = Block.maxWeight(epoch.capacity());
         reserved = BlockBudget.depthOf(epoch.capacity().reservationOf(member));
+        perSecond = Math.max(1, epoch.capacity().reservationOf(member));
+        reservation = new TokenBucket(perSecond, reserved, clock.steadyMillis());
         periodMillis = epoch.timing().receiptDeadlineMillis();
         reservedInPeriod = epoch.capacity().reservationOf(member) * periodMillis / 1000;
         // The bound in the own lane exceeds the deadline by this, so a member gets its reservation at any wait within
@@ -96,8 +101,15 @@ public final class SendWindow {
         weightBeside += change;
     }
 
-    void add(int added) {
+    /** Returns when the member's reservation alone would let this weight into a lane, behind all that is in flight. */
+    long add(int added) {
+        long nowMillis = clock.steadyMillis();
         weight += added;
+        if (reservation.waitMillis(nowMillis) > 0 || weight > reserved) {
+            return nowMillis + 1000 * weight / perSecond;
+        }
+        reservation.spend(added, nowMillis);
+        return nowMillis;
     }
 
     void remove(int removed, boolean saved) {

@@ -156,9 +156,15 @@ final class Shortcut {
                 || nowMillis - parcel.handedMillis >= timing.batchLifetimeMillis();
     }
 
-    /** A second disperser has the full time for a parcel, but a chain of refusals cannot put that off. */
+    /**
+     * A second disperser has the full time for a parcel, but a chain of refusals cannot put that off. A parcel beyond the reservation may
+     * wait for its turn, for as long as the disperser gets others saved.
+     */
     long countsFromMillis(Parcel parcel) {
-        return Math.min(parcel.handedMillis, parcel.launchedMillis + replyMillis());
+        long deliveredMillis = parcel.disperser == null ? LedgerClock.NEVER : parcel.disperser.deliveredMillis;
+        return Math.max(
+                Math.min(parcel.handedMillis, parcel.launchedMillis + replyMillis()),
+                Math.min(parcel.reservedMillis, deliveredMillis));
     }
 
     /** The parcel is about to be copied into the own lane. */
@@ -218,6 +224,9 @@ final class Shortcut {
 
     /** One of the parcel's transactions has run. */
     void saved(Parcel parcel, long nowMillis) {
+        if (parcel.disperser != null && parcel.openCount() == 1) {
+            choice.onDelivery(parcel.disperser, nowMillis);
+        }
         if (parcel.late) {
             choice.onSavedLate(nowMillis);
         }

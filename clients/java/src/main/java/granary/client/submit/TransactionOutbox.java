@@ -215,7 +215,7 @@ public final class TransactionOutbox implements OpenOutcomeQueries<PendingTransa
         sentMillis = clock.steadyMillis();
         parcel.overdueMillis = sentMillis + receiptDeadlineMillis;
         parcel.launchedMillis = sentMillis;
-        window.add(parcel.openWeight());
+        parcel.reservedMillis = window.add(parcel.openWeight());
         queuedWeight -= parcel.openWeight();
         sender.send(parcel);
         // A trial of the disperser must not fail for a fault of the member's own executor.
@@ -326,8 +326,8 @@ public final class TransactionOutbox implements OpenOutcomeQueries<PendingTransa
         if (searchDue || nowMillis >= parcel.overdueMillis) {
             onDeadline(parcel, congested, nowMillis);
         }
-        boolean promiseWithdrawn = parcel.late && parcel.disperser != null && !entrusted;
-        if (promiseWithdrawn || (passedOver && isMissing(parcel))) {
+        boolean lacksPromise = parcel.late && parcel.disperser != null && !entrusted;
+        if (lacksPromise || (passedOver && isMissing(parcel))) {
             parcel.overdueMillis = nowMillis + receiptDeadlineMillis;
             copy(parcel, nowMillis);
         } else if (shortcut.mayClearDispersers(parcel, nowMillis) && isMissing(parcel)) {

@@ -169,7 +169,10 @@ public final class Disperser {
 
     /** Frees the place and the pieces of a batch that is in a final block. A holder that lacks its piece repairs it. */
     public void onOrdered(Hash batch) {
-        dispersals.remove(batch);
+        Dispersal ordered = dispersals.remove(batch);
+        if (ordered != null) {
+            ordered.submissions.forEach(Submission::ordered);
+        }
         cutIfDue();
     }
 

@@ -41,9 +41,6 @@ final class TransactionIntake {
     /** A turn takes no further transaction once it is this large. */
     private static final int TURN_BYTES = 64 << 10;
 
-    /** What a transaction costs in memory beyond its bytes, so that empty ones do not queue for free. */
-    private static final int OVERHEAD_BYTES = 48;
-
     /** For how long the transactions of a member that sent a false signature are checked apart from the others'. */
     private static final long APART_MILLIS = 60_000;
 
@@ -88,7 +85,7 @@ final class TransactionIntake {
         for (int from = 0, until = 0; from < transactions.size(); from = until) {
             int bytes = 0;
             while (until < transactions.size() && until - from < TURN_TRANSACTIONS && bytes < TURN_BYTES) {
-                bytes += transactions.get(until++).length() + OVERHEAD_BYTES;
+                bytes += transactions.get(until++).length() + Submission.OVERHEAD_BYTES;
             }
             unchecked.add(submission.member(), new Turn(submission, from, until, bytes));
         }

@@ -89,6 +89,7 @@ public final class ChainFollower {
     private @Nullable Consumer<ChainSegment> forked;
     private boolean started;
     private boolean held;
+    private boolean resting;
 
     public ChainFollower(
             Verifier verifier, Host host, Pace pace, BlockHeader after, Consumer<Verified<ChainSegment>> next) {
@@ -234,6 +235,13 @@ public final class ChainFollower {
         silence.expectWithin(millis);
     }
 
+    /** Ends the rest between two requests, because the caller now waits for the next block. */
+    public void hurry() {
+        if (resting) {
+            ask(BUSY_SILENCE_MILLIS);
+        }
+    }
+
     /** Asks a node that has said that it holds the next block. It need not be of the layer that is followed. */
     public void askAlso(NodeId holder) {
         if (!held) {
@@ -297,6 +305,7 @@ public final class ChainFollower {
         if (pace.restMillis == 0 || behind) {
             ask(silenceMillis);
         } else {
+            resting = true;
             silence.rest(pace.restMillis, () -> ask(silenceMillis));
         }
         next.accept(verified);
@@ -321,6 +330,7 @@ public final class ChainFollower {
     }
 
     private void ask(long silenceMillis) {
+        resting = false;
         if (!held) {
             // When we are far behind, answers are large and mostly alike, so one source is enough.
             sources.ask(tipQuery.tip().height() - head.height() > 2 ? 1 : pace.sources);

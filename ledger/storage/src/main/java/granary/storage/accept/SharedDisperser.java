@@ -47,12 +47,15 @@ public final class SharedDisperser implements Disperser.Owner {
     /** The lane has a backlog while blocks have passed over more than this weight of its batches. It grows with the capacity. */
     private static final int BACKLOG_WEIGHT = 2 * BatchHeader.MAX_WEIGHT;
 
-    private final class ClientSubmission implements Submission {
+    private final class ClientSubmission implements ReservationGate.Entrant {
         private final ClientId client;
         private final long parcel;
         private final List<Bytes> transactions;
         private final long takenMillis = host.clock().steadyMillis();
         private final boolean promised;
+        private final int weight;
+        private final int memoryBytes;
+        private int unorderedWeight;
         private boolean incomplete;
 
         ClientSubmission(ClientId client, Submit submit, boolean promised) {
@@ -60,6 +63,36 @@ public final class SharedDisperser implements Disperser.Owner {
             this.promised = promised;
             parcel = submit.parcel();
             transactions = new ArrayList<>(submit.transactions());
+            int bytes = transactions.stream().mapToInt(Bytes::length).sum();
+            memoryBytes = bytes + (1 + transactions.size()) * Submission.OVERHEAD_BYTES;
+            // The transactions have not been parsed yet, so their number stands for their work.
+            weight = Math.max(transactions.size(), bytes / BatchHeader.BYTES_PER_UNIT);
+            unorderedWeight = weight;
+        }
+
+        @Override
+        public int weight() {
+            return weight;
+        }
+
+        @Override
+        public long takenMillis() {
+            return takenMillis;
+        }
+
+        @Override
+        public int memoryBytes() {
+            return memoryBytes;
+        }
+
+        @Override
+        public int unorderedWeight() {
+            return isWanted() ? unorderedWeight : 0;
+        }
+
+        @Override
+        public void ordered() {
+            unorderedWeight = 0;
         }
 
         @Override
@@ -85,7 +118,9 @@ public final class SharedDisperser implements Disperser.Owner {
          */
         @Override
         public void refused(int index, Fault fault) {
-            transactions.set(index, Bytes.EMPTY);
+            int bytes = transactions.set(index, Bytes.EMPTY).length();
+            unorderedWeight =
+                    Math.max(0, unorderedWeight - Math.max(1, Math.ceilDiv(bytes, BatchHeader.BYTES_PER_UNIT)));
             if (!incomplete) {
                 incomplete = true;
                 replies.add(client, parcel, Intent.BEST_EFFORT);
@@ -101,12 +136,18 @@ public final class SharedDisperser implements Disperser.Owner {
     private final Disperser disperser;
     private final SubmitReplies replies;
     private final LanesNeeded lanes;
+    private final ReservationGate gate;
     private final Map<Integer, TokenBucket> guestRates = new TreeMap<>();
     private final long maxWaitingBytesEach;
     private boolean backlogged;
 
     public SharedDisperser(
-            NodeIdentity identity, Host host, PieceStore pieceStore, LaneQuotas quotas, StorageReadiness readiness) {
+            NodeIdentity identity,
+            Host host,
+            PieceStore pieceStore,
+            LaneQuotas quotas,
+            StorageReadiness readiness,
+            Runnable awaitsBlocks) {
         this.identity = identity;
         this.host = host;
         this.pieceStore = pieceStore;
@@ -115,6 +156,7 @@ public final class SharedDisperser implements Disperser.Owner {
         disperser = new Disperser(identity.self(), identity.signer(), identity.verifier(), host, 1, this);
         lanes = new LanesNeeded(identity.epoch(), host.clock().steadyMillis());
         replies = new SubmitReplies(host, identity.epoch(), lanes::advice, () -> backlogged);
+        gate = new ReservationGate(identity.epoch(), host.clock(), disperser::submit, awaitsBlocks);
         int members = Collections.frequency(
                 identity.epoch().capacity().dispersers(), identity.self().index());
         maxWaitingBytesEach = identity.epoch()
@@ -128,43 +170,43 @@ public final class SharedDisperser implements Disperser.Owner {
         if (!epoch.hasLane(identity.self())
                 || epoch.disperserOf(client.member()).isEmpty()) {
             host.monitor().blame(client, Fault.UNEXPECTED_MESSAGE);
-        } else if (hasRoomFor(client.member(), nowMillis) && (readiness.maySign() || !replies.areSent())) {
-            int weight = weightOf(submit);
-            if (isGuest(client.member())) {
-                rateOfGuest(client.member(), nowMillis).spend(weight, nowMillis);
-            }
+        } else if (hasRoomFor(client.member()) && (readiness.maySign() || !replies.areSent())) {
             boolean promised = replies.areSent() && submit.parcel() != Submit.UNNUMBERED;
-            lanes.onSubmit(weight, nowMillis);
+            var submission = new ClientSubmission(client, submit, promised);
+            if (isGuest(client.member())) {
+                rateOfGuest(client.member()).spend(submission.weight(), nowMillis);
+            }
+            lanes.onSubmit(submission.weight(), nowMillis);
             replies.add(client, submit.parcel(), promised ? Intent.PROMISED : Intent.BEST_EFFORT);
-            disperser.submit(new ClientSubmission(client, submit, promised));
+            gate.add(submission);
         } else {
             host.monitor().count("submits_dropped", 1);
             replies.add(client, submit.parcel(), Intent.REFUSED);
         }
     }
 
-    /** The transactions have not been parsed yet, so their number stands for their work. */
-    private static int weightOf(Submit submit) {
-        int bytes = submit.transactions().stream().mapToInt(Bytes::length).sum();
-        return Math.max(submit.transactions().size(), bytes / BatchHeader.BYTES_PER_UNIT);
-    }
-
-    private TokenBucket rateOfGuest(int member, long nowMillis) {
+    private TokenBucket rateOfGuest(int member) {
         int perSecond = identity.epoch().capacity().reservationOf(member);
         return guestRates.computeIfAbsent(
-                member, _ -> new TokenBucket(perSecond, BlockBudget.depthOf(perSecond), nowMillis));
+                member,
+                _ -> new TokenBucket(
+                        perSecond, BlockBudget.depthOf(perSecond), host.clock().steadyMillis()));
     }
 
-    private boolean hasRoomFor(int member, long nowMillis) {
+    private long waitingBytesOf(int member) {
+        return gate.waitingBytesOf(member) + disperser.waitingBytesOf(member);
+    }
+
+    private boolean hasRoomFor(int member) {
         if (!isGuest(member)) {
-            return disperser.waitingBytesOf(member) < maxWaitingBytesEach;
+            return waitingBytesOf(member) < maxWaitingBytesEach;
         }
         long ofGuests = IntStream.range(0, identity.epoch().members().size())
                 .filter(this::isGuest)
-                .mapToLong(disperser::waitingBytesOf)
+                .mapToLong(this::waitingBytesOf)
                 .sum();
         return isWelcome(member)
-                && rateOfGuest(member, nowMillis).waitMillis(nowMillis) == 0
+                && rateOfGuest(member).waitMillis(host.clock().steadyMillis()) == 0
                 && ofGuests < identity.epoch().capacity().scaled(MAX_WAITING_BYTES_OF_GUESTS);
     }
 
@@ -200,12 +242,15 @@ public final class SharedDisperser implements Disperser.Owner {
         }
         for (Block block : segment.blocks()) {
             lanes.onFinal(block, host.clock().steadyMillis());
-            for (BatchHeader batch : block.batches()) {
-                if (batch.disperser().equals(identity.self())) {
-                    disperser.onOrdered(batch.id());
-                }
-            }
+            List<BatchHeader> own = block.batches().stream()
+                    .filter(batch -> batch.disperser().equals(identity.self()))
+                    .toList();
+            own.forEach(batch -> disperser.onOrdered(batch.id()));
+            gate.onFinal(
+                    block.header().timeMillis(),
+                    own.stream().mapToInt(BatchHeader::weight).sum());
         }
+        gate.admit();
         // A batch that is certified and proposed without delay is in a block within this time.
         Timing timing = identity.epoch().timing();
         long dueMillis = 2 * timing.tickMillis() + 3 * timing.delayMillis();

@@ -222,6 +222,11 @@ public final class RetentionTracker {
         readiness.onAbsence();
     }
 
+    /** Has the next block fetched as soon as it is final. */
+    public void hurry() {
+        follower.hurry();
+    }
+
     /** The follower may find that it is at the tip without having anything to deliver. */
     private void reviewUntilAtTip() {
         review();

@@ -1,0 +1,154 @@
+package granary.storage.accept;
+
+import granary.protocol.certificate.BatchHeader;
+import granary.protocol.dispersal.Submission;
+import granary.protocol.genesis.Capacity;
+import granary.protocol.genesis.Epoch;
+import granary.protocol.limit.FairQueue;
+import granary.protocol.limit.TokenBucket;
+import granary.protocol.port.Clock;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/**
+ * Carries the members' reservations into a shared lane. A lane is ordered oldest first, so a backlog must wait here, where other
+ * members can pass it. What a member sends at no more than its reserved rate enters the lane at once. A member that sends more is
+ * <b>heavy</b>. The heavy members take turns, and together get only as much into the lane as it has lately had ordered. But once a
+ * submission has waited for a receipt deadline, its member gets at least its reserved rate, however slow the lane is.
+ */
+final class ReservationGate {
+    /** The heavy members may have this weight under way, and as much more as the lane has just had ordered. It grows with the capacity. */
+    private static final int LEAST_HEAVY_WEIGHT = BatchHeader.MAX_WEIGHT;
+
+    /** A member may get ahead of its reserved rate by what that yields in this time. */
+    private static final int BURST_MILLIS = 250;
+
+    /** A member's submission, with what the gate needs to know of it. */
+    interface Entrant extends Submission {
+        int weight();
+
+        int memoryBytes();
+
+        long takenMillis();
+
+        /** The part of its weight that may still take room in the lane. */
+        int unorderedWeight();
+    }
+
+    private record Ordered(long ledgerMillis, int weight) {}
+
+    private final Capacity capacity;
+    private final Clock clock;
+    private final long tickMillis;
+    private final long deadlineMillis;
+
+    /** The time from a submission's entry until this node hears that it is ordered, when nothing holds it up. */
+    private final long roundMillis;
+
+    private final Consumer<Submission> lane;
+    private final Runnable awaitsBlocks;
+    private final Map<Integer, TokenBucket> reservations = new TreeMap<>();
+    private final FairQueue<Entrant> waiting = new FairQueue<>(Entrant::memoryBytes, 32 << 10);
+    private final Deque<Entrant> underWay = new ArrayDeque<>();
+
+    /** For each member, when it was last found to be heavy. */
+    private final Map<Integer, Long> heavyMillis = new TreeMap<>();
+
+    private final Deque<Ordered> lately = new ArrayDeque<>();
+    private boolean ticking;
+
+    /** @param awaitsBlocks is run whenever a submission waits for the news that the lane's batches are ordered */
+    ReservationGate(Epoch epoch, Clock clock, Consumer<Submission> lane, Runnable awaitsBlocks) {
+        this.clock = clock;
+        this.lane = lane;
+        this.awaitsBlocks = awaitsBlocks;
+        capacity = epoch.capacity();
+        tickMillis = epoch.timing().tickMillis();
+        deadlineMillis = epoch.timing().receiptDeadlineMillis();
+        roundMillis = 2 * tickMillis + 4 * epoch.timing().delayMillis();
+    }
+
+    long waitingBytesOf(int member) {
+        return waiting.weightOf(member);
+    }
+
+    void add(Entrant entrant) {
+        if (waitingBytesOf(entrant.member()) == 0 && payFromReservation(entrant)) {
+            enter(entrant);
+        } else {
+            heavyMillis.put(entrant.member(), clock.steadyMillis());
+            waiting.add(entrant.member(), entrant);
+            admit();
+        }
+    }
+
+    /** @param weight of the lane's batches in a block of that time */
+    void onFinal(long ledgerMillis, int weight) {
+        lately.add(new Ordered(ledgerMillis, weight));
+        while (lately.getFirst().ledgerMillis() <= ledgerMillis - roundMillis) {
+            lately.remove();
+        }
+    }
+
+    void admit() {
+        long sinceMillis = clock.steadyMillis() - deadlineMillis;
+        waiting
+                .removeWhile(entrant ->
+                        !entrant.isWanted() || (entrant.takenMillis() <= sinceMillis && payFromReservation(entrant)))
+                .stream()
+                .filter(Entrant::isWanted)
+                .forEach(this::enter);
+        underWay.removeIf(entrant -> entrant.unorderedWeight() == 0);
+        heavyMillis.entrySet().removeIf(heavy -> heavy.getValue() < sinceMillis && waitingBytesOf(heavy.getKey()) == 0);
+        long room = capacity.scaled(LEAST_HEAVY_WEIGHT)
+                + lately.stream().mapToLong(Ordered::weight).sum()
+                - underWay.stream()
+                        .filter(entrant -> heavyMillis.containsKey(entrant.member()))
+                        .mapToLong(Entrant::unorderedWeight)
+                        .sum();
+        while (room > 0 && !waiting.isEmpty()) {
+            Entrant next = waiting.remove();
+            room -= next.weight();
+            enter(next);
+        }
+        if (!waiting.isEmpty()) {
+            awaitsBlocks.run();
+            keepTicking();
+        }
+    }
+
+    private boolean payFromReservation(Entrant entrant) {
+        long nowMillis = clock.steadyMillis();
+        int perSecond = capacity.reservationOf(entrant.member());
+        TokenBucket reservation = reservations.computeIfAbsent(
+                entrant.member(), _ -> new TokenBucket(perSecond, (long) perSecond * BURST_MILLIS / 1000, nowMillis));
+        boolean isWithin = reservation.waitMillis(nowMillis) == 0;
+        if (isWithin) {
+            reservation.spend(entrant.weight(), nowMillis);
+        }
+        return isWithin;
+    }
+
+    private void enter(Entrant entrant) {
+        while (!underWay.isEmpty() && underWay.getFirst().unorderedWeight() == 0) {
+            underWay.remove();
+        }
+        if (entrant.weight() > 0) {
+            underWay.add(entrant);
+        }
+        lane.accept(entrant);
+    }
+
+    private void keepTicking() {
+        if (!ticking) {
+            ticking = true;
+            clock.after(tickMillis / 2, () -> {
+                ticking = false;
+                admit();
+            });
+        }
+    }
+}
