@@ -54,7 +54,7 @@ public sealed interface ClientMessage extends Message {
      * it from version 3 on.
      *
      * @param lanes how many of the charter's dispersers it advises members to use at the present load, or 0 for all
-     * @param backlogged whether its batches wait for room in the ledger, so that a client would gain nothing by sending more
+     * @param backlogged whether its batches, or this member's parcels, wait for room, so that the client would gain nothing by sending more
      */
     record SubmitReply(Intent intent, List<Long> parcels, int lanes, boolean backlogged) implements ClientMessage {
         public enum Intent {

@@ -71,6 +71,11 @@ final class ReservationGate {
         roundMillis = 2 * tickMillis + 4 * epoch.timing().delayMillis();
     }
 
+    /** Whether more waits of this member than it may get ahead by. */
+    boolean holdsBack(int member) {
+        return waitingBytesOf(member) / BatchHeader.BYTES_PER_UNIT > burstOf(member);
+    }
+
     long waitingBytesOf(int member) {
         return waiting.weightOf(member);
     }
@@ -124,12 +129,16 @@ final class ReservationGate {
         long nowMillis = clock.steadyMillis();
         int perSecond = capacity.reservationOf(entrant.member());
         TokenBucket reservation = reservations.computeIfAbsent(
-                entrant.member(), _ -> new TokenBucket(perSecond, (long) perSecond * BURST_MILLIS / 1000, nowMillis));
+                entrant.member(), _ -> new TokenBucket(perSecond, burstOf(entrant.member()), nowMillis));
         boolean isWithin = reservation.waitMillis(nowMillis) == 0;
         if (isWithin) {
             reservation.spend(entrant.weight(), nowMillis);
         }
         return isWithin;
+    }
+
+    private long burstOf(int member) {
+        return (long) capacity.reservationOf(member) * BURST_MILLIS / 1000;
     }
 
     private void enter(Entrant entrant) {

@@ -155,8 +155,9 @@ public final class SharedDisperser implements Disperser.Owner {
         this.readiness = readiness;
         disperser = new Disperser(identity.self(), identity.signer(), identity.verifier(), host, 1, this);
         lanes = new LanesNeeded(identity.epoch(), host.clock().steadyMillis());
-        replies = new SubmitReplies(host, identity.epoch(), lanes::advice, () -> backlogged);
         gate = new ReservationGate(identity.epoch(), host.clock(), disperser::submit, awaitsBlocks);
+        replies = new SubmitReplies(
+                host, identity.epoch(), lanes::advice, member -> backlogged || gate.holdsBack(member));
         int members = Collections.frequency(
                 identity.epoch().capacity().dispersers(), identity.self().index());
         maxWaitingBytesEach = identity.epoch()

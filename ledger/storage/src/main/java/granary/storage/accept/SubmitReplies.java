@@ -11,7 +11,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BooleanSupplier;
+import java.util.function.IntPredicate;
 import java.util.function.IntSupplier;
 
 /** Tells a disperser's clients what it does with their parcels. Refusals leave at once, and the other replies once a tick. */
@@ -21,11 +21,11 @@ final class SubmitReplies {
     private final Host host;
     private final Epoch epoch;
     private final IntSupplier lanes;
-    private final BooleanSupplier backlogged;
+    private final IntPredicate backlogged;
     private final Map<Subject, List<Long>> waiting = new LinkedHashMap<>();
     private boolean due;
 
-    SubmitReplies(Host host, Epoch epoch, IntSupplier lanes, BooleanSupplier backlogged) {
+    SubmitReplies(Host host, Epoch epoch, IntSupplier lanes, IntPredicate backlogged) {
         this.backlogged = backlogged;
         this.lanes = lanes;
         this.host = host;
@@ -67,7 +67,11 @@ final class SubmitReplies {
             host.network()
                     .send(
                             subject.client(),
-                            new SubmitReply(subject.intent(), parcels, lanes.getAsInt(), backlogged.getAsBoolean()));
+                            new SubmitReply(
+                                    subject.intent(),
+                                    parcels,
+                                    lanes.getAsInt(),
+                                    backlogged.test(subject.client().member())));
         }
     }
 }
