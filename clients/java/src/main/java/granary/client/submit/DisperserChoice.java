@@ -35,7 +35,7 @@ final class DisperserChoice {
     /** A member stays with a disperser that fails at most one parcel for every so many that it delivers. Any ledger has slow moments. */
     private static final int DELIVERIES_PER_FAILURE = 10;
 
-    /** Deliveries excuse at most this many failures in a row, which are a second's parcels. */
+    /** Past deliveries excuse at most this many failures. */
     private static final int MOST_EXCUSED = 60;
 
     /** The likeliest reason why a parcel was not ordered in time. */
@@ -61,6 +61,9 @@ final class DisperserChoice {
 
         /** When the last of a parcel that relied on it was saved. */
         long deliveredMillis = LedgerClock.NEVER;
+
+        /** When it was handed the first of the parcels that it has failed since then. */
+        private long failingSinceMillis = Long.MAX_VALUE;
 
         private long failedMillis = LedgerClock.NEVER;
 
@@ -89,6 +92,8 @@ final class DisperserChoice {
 
     /** The recent deliveries that have not yet excused a failure. */
     private int deliveries;
+
+    private boolean isDoubtful;
 
     private Optional<Candidate> onTrial = Optional.empty();
     private int advisedLanes;
@@ -180,10 +185,14 @@ final class DisperserChoice {
             return;
         }
         disperser.missedMillis = nowMillis;
-        if (deliveries >= DELIVERIES_PER_FAILURE && cause != Cause.FULL_LINK) {
+        disperser.failingSinceMillis = Math.min(disperser.failingSinceMillis, handedMillis);
+        boolean isBrief = cause == Cause.UNKNOWN || handedMillis - disperser.failingSinceMillis < deadlineMillis / 2;
+        if (isBrief && deliveries >= DELIVERIES_PER_FAILURE && cause != Cause.FULL_LINK) {
             deliveries -= DELIVERIES_PER_FAILURE;
             return;
         }
+        deliveries = 0;
+        isDoubtful = cause == Cause.DISPERSER;
         disperser.failedMillis = nowMillis;
         boolean again = nowMillis - Math.max(failedMillis, opensMillis) < AVOIDED_MILLIS;
         failedMillis = nowMillis;
@@ -235,7 +244,14 @@ final class DisperserChoice {
     /** The whole of a parcel has been saved without a copy. */
     void onDelivery(Candidate disperser, long nowMillis) {
         disperser.deliveredMillis = nowMillis;
+        disperser.failingSinceMillis = Long.MAX_VALUE;
         deliveries = Math.min(deliveries + 1, MOST_EXCUSED * DELIVERIES_PER_FAILURE);
+        isDoubtful &= deliveries < DELIVERIES_PER_FAILURE;
+    }
+
+    /** Once a promise has been broken while the ledger kept up, no other counts until dispersers have delivered again. */
+    boolean trustsPromises(long nowMillis) {
+        return !isDoubtful || graceMillis(nowMillis) > 0;
     }
 
     void onSavedByDisperser() {

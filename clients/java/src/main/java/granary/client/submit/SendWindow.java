@@ -101,11 +101,13 @@ public final class SendWindow {
         weightBeside += change;
     }
 
-    /** Returns when the member's reservation alone would let this weight into a lane, behind all that is in flight. */
+    /** Returns when the member's reservation alone would let this weight into a lane, behind all that is in flight. That is now, unless the member has a backlog. */
     long add(int added) {
         long nowMillis = clock.steadyMillis();
         weight += added;
-        if (reservation.waitMillis(nowMillis) > 0 || weight > reserved) {
+        if (reservation.waitMillis(nowMillis) > 0
+                || weight > reserved
+                || nowMillis - narrowedMillis < WIDENING_MILLIS) {
             return nowMillis + 1000 * weight / perSecond;
         }
         reservation.spend(added, nowMillis);

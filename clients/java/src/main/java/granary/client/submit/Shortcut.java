@@ -143,11 +143,9 @@ final class Shortcut {
 
     /** While the ledger is strained, a disperser's reply may be late too, and the parcel waits as if it had been promised. */
     boolean isEntrusted(Parcel parcel, long nowMillis) {
-        return parcel.isPromised()
-                || (parcel.disperser != null
-                        && parcel.intent == null
-                        && !linkFull
-                        && ledger.progress().isStrained(nowMillis));
+        return ledger.progress().isStrained(nowMillis)
+                ? parcel.isPromised() || (parcel.disperser != null && parcel.intent == null && !linkFull)
+                : parcel.isPromised() && choice.trustsPromises(nowMillis);
     }
 
     /** Whether the ledger has gone on without a parcel that a disperser has promised to keep. */

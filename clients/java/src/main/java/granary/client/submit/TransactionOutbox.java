@@ -321,6 +321,7 @@ public final class TransactionOutbox implements OpenOutcomeQueries<PendingTransa
         boolean entrusted = shortcut.isEntrusted(parcel, nowMillis);
         boolean passedOver = entrusted && shortcut.isPassedOver(parcel, nowMillis);
         boolean searchDue = parcel.isPromised()
+                && entrusted
                 && !parcel.late
                 && (passedOver || nowMillis >= parcel.overdueMillis - 2 * timing.delayMillis() - REVIEW_MILLIS);
         if (searchDue || nowMillis >= parcel.overdueMillis) {
