@@ -166,9 +166,13 @@ final class BenchRun {
     }
 
     private RunRecord.Start prepare(RunClock clock) throws TimeoutException {
+        long began = clock.micros();
         WholeStateReading start = startingState();
+        // A reading of every balance ends only while none changes, so slower machines get as long again for theirs.
+        long quietUntil = clock.micros() + (clock.micros() - began);
         Load warmUp = runPlan.warmUp(benchNetwork.plan(), members.share(), unusualAccounts(start));
         RunRecord.Balances balances = balancesIn(start);
+        clock.sleepUntil(quietUntil);
         warmUp(warmUp, meter::rehearse);
         StartBarrier.require("undoing the warm-up", clock, StartBarrier.QUIET_FROM_MICROS);
         progress.accept("the warm-up is undone, and the load begins in " + -clock.micros() / 1_000_000 + " s");

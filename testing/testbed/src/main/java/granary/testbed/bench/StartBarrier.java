@@ -6,8 +6,8 @@ import java.time.Instant;
 import java.util.concurrent.TimeoutException;
 
 /**
- * How several load machines start together with nothing in common but the time. Each reads the balances and then warms up
- * at once, since nobody can say how long cold nodes will take. Each has undone its warm-up before any asks for the height
+ * How several load machines start together with nothing in common but the time. Each reads the balances and soon warms
+ * up, since nobody can say how long cold nodes will take. Each has undone its warm-up before any asks for the height
  * at which the run starts. One that misses a step gives up, so a record never rests on a step that was missed.
  */
 public record StartBarrier(MemberShare share, Instant zero) {
