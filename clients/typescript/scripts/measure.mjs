@@ -5,6 +5,7 @@ import { openDemo } from '../dist/node.js';
 
 const ACCOUNTS = 1000;
 const CALLERS = 768;
+const GATEWAYS_MEMBER = 44;
 
 const [folder, seconds] = process.argv.slice(2);
 const { genesis, gateway, accountKey } = await openDemo(folder);
@@ -12,6 +13,7 @@ const client = new GranaryClient({
   store: NO_STORE,
   genesis,
   gateway,
+  member: GATEWAYS_MEMBER,
   token: await readFile(`${folder}/gateway/token`, 'utf8'),
 });
 const keys = Array.from({ length: ACCOUNTS }, (_, number) => accountKey(number));
