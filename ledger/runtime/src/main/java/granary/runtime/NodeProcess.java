@@ -57,6 +57,7 @@ public final class NodeProcess {
         NodeId self = identity.self();
         if (self.layer() == Layer.EXECUTION) {
             SignatureWarmUp.startEagerly();
+            HeapPages.touchIfAsked();
         }
         NodeHost host;
         try {

@@ -135,14 +135,11 @@ final class BatchFetcher implements EarlyFetcher.Owner {
     /** The caller has checked the certificate that these batches come from. */
     List<BatchDelivery> deliver(BlockHeader block, List<CertifiedBatch> batches) {
         earlyFetcher.onOrdered();
-        var unseen = new ArrayList<CertifiedBatch>();
+        var incomplete = new ArrayList<CertifiedBatch>();
         List<BatchDelivery> deliveries =
-                batches.stream().map(batch -> deliver(batch, block, unseen)).toList();
-        if (hasBacklog()) {
-            backlog.fetchAll(unseen, fetched -> fetched.forEach(this::onFetched));
-        } else {
-            fetcher.fetchAllUrgently(unseen, fetched -> fetched.forEach(this::onFetched));
-        }
+                batches.stream().map(batch -> deliver(batch, block, incomplete)).toList();
+        (hasBacklog() ? backlog : fetcher)
+                .completeAll(incomplete, forwarded::take, !hasBacklog(), fetched -> fetched.forEach(this::onFetched));
         checker.dispatch();
         return deliveries;
     }
@@ -228,8 +225,8 @@ final class BatchFetcher implements EarlyFetcher.Owner {
         }
     }
 
-    /** A batch of which no piece is at hand is only added to {@code unseen}. Holders of version 2 serve no executor in bulk. */
-    private BatchDelivery deliver(CertifiedBatch certified, BlockHeader block, List<CertifiedBatch> unseen) {
+    /** A batch with too few pieces at hand is only added to {@code incomplete}. Holders of version 2 serve no executor in bulk. */
+    private BatchDelivery deliver(CertifiedBatch certified, BlockHeader block, List<CertifiedBatch> incomplete) {
         Hash batch = certified.id();
         BatchDelivery shared = awaited.get(batch);
         if (shared != null) {
@@ -249,8 +246,8 @@ final class BatchFetcher implements EarlyFetcher.Owner {
                 earlyFetcher.cancel(batch);
                 host.monitor().count("batches_not_prefetched", 1);
                 SortedMap<NodeId, Piece> atHand = unbegun == null ? forwarded.copyOf(batch) : unbegun.pieces();
-                if (atHand.isEmpty() && epoch.version() >= ProtocolVersions.THIRD) {
-                    unseen.add(certified);
+                if (atHand.size() < epoch.piecesNeeded() && epoch.version() >= ProtocolVersions.THIRD) {
+                    incomplete.add(certified);
                 } else {
                     checkOrFetch(delivery, certified, atHand);
                 }

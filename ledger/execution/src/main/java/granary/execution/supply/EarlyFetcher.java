@@ -11,13 +11,16 @@ import granary.protocol.follow.PieceFetcher;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
 import granary.protocol.genesis.Principal;
+import granary.protocol.genesis.ProtocolVersions;
 import granary.protocol.genesis.Timing;
 import granary.protocol.message.StorageMessage.PiecesAnswer;
 import granary.protocol.port.Host;
 import granary.protocol.verify.Fault;
+import granary.protocol.verify.FetchedBatch;
 import granary.protocol.verify.Rejected;
 import granary.protocol.verify.Verified;
 import granary.protocol.verify.Verifier;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -50,7 +53,7 @@ final class EarlyFetcher {
     /** The forwarder sent the header, and is null if a notarized block of that time names the batch. */
     private record Wanted(CertifiedBatch batch, @Nullable NodeId forwarder, long dueMillis, long blockMillis) {}
 
-    private record Open(Principal lane, long untilMillis) {}
+    private record Open(Principal lane, BatchDelivery delivery, long untilMillis) {}
 
     private final Host host;
     private final ForwardedPieces forwarded;
@@ -139,15 +142,18 @@ final class EarlyFetcher {
         });
         wanted.entrySet().removeIf(each -> !isStillWanted(each.getKey(), each.getValue(), nowMillis));
         if (!owner.isBusy()) {
+            var started = new ArrayList<CertifiedBatch>();
             new LinkedHashMap<>(wanted).forEach((batch, next) -> {
                 if (next.dueMillis() <= nowMillis
                         && (next.forwarder() == null || stalledFromMillis <= nowMillis)
                         && isStillWanted(batch, next, nowMillis)
                         && openOf(next.batch().header().disperser()) < MAX_OPEN_PER_LANE) {
                     wanted.remove(batch);
-                    start(batch, next, nowMillis);
+                    admit(batch, next, nowMillis, started);
                 }
             });
+            started.removeIf(batch -> !open.containsKey(batch.id()));
+            fetch(started);
         }
         keepTicking();
     }
@@ -175,7 +181,7 @@ final class EarlyFetcher {
     }
 
     /** The header is checked first, so that no holder can spend a lane's budget. */
-    private void start(Hash batch, Wanted next, long nowMillis) {
+    private void admit(Hash batch, Wanted next, long nowMillis, List<CertifiedBatch> started) {
         SignedHeader signed = next.batch().signedHeader();
         NodeId forwarder = next.forwarder();
         BatchDelivery delivery = forwarder == null
@@ -193,14 +199,36 @@ final class EarlyFetcher {
             return;
         }
         delivery.lacksPieces = true;
-        open.put(batch, new Open(signed.header().disperser(), nowMillis + 2 * timing().receiptDeadlineMillis()));
-        fetcher.fetch(next.batch(), forwarded.copyOf(batch), pieces -> {
-            open.remove(batch);
-            delivery.lacksPieces = false;
+        open.put(
+                batch,
+                new Open(signed.header().disperser(), delivery, nowMillis + 2 * timing().receiptDeadlineMillis()));
+        started.add(next.batch());
+    }
+
+    /** Holders of version 2 serve no executor in bulk. */
+    private void fetch(List<CertifiedBatch> batches) {
+        var together = new ArrayList<CertifiedBatch>();
+        for (CertifiedBatch batch : batches) {
+            SortedMap<NodeId, Piece> atHand = forwarded.copyOf(batch.id());
+            if (verifier.epoch().version() >= ProtocolVersions.THIRD
+                    && atHand.size() < verifier.epoch().piecesNeeded()) {
+                together.add(batch);
+            } else {
+                fetcher.fetch(batch, atHand, pieces -> onFetched(new FetchedBatch(batch.signedHeader(), pieces)));
+            }
+        }
+        fetcher.completeAll(together, forwarded::copyOf, true, fetched -> fetched.forEach(this::onFetched));
+    }
+
+    private void onFetched(FetchedBatch fetched) {
+        Hash batch = fetched.signed().header().id();
+        Open ended = open.remove(batch);
+        if (ended != null) {
+            ended.delivery.lacksPieces = false;
             host.monitor().count("batches_fetched_early", 1);
-            SortedMap<NodeId, Piece> byHolder = byHolder(batch, pieces);
-            owner.onFetched(new Unordered(delivery, signed, byHolder.firstKey(), byHolder));
-        });
+            SortedMap<NodeId, Piece> byHolder = byHolder(batch, fetched.pieces());
+            owner.onFetched(new Unordered(ended.delivery, fetched.signed(), byHolder.firstKey(), byHolder));
+        }
     }
 
     private SortedMap<NodeId, Piece> byHolder(Hash batch, List<Verified<Piece>> pieces) {

@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides which batches to prefetch and check before they are ordered. Each lane has a budget of weight. A batch
  * returns its part when it is ordered, and otherwise only a batch lifetime after it was admitted. So batches that are
- * never ordered cost at most one budget a lifetime, in memory and processor time, and slow only their own lane.
+ * never ordered cost at most one budget a lifetime, in memory and processor time, and slow only their own lane. A lane that has
+ * lately had more ordered may go beyond its budget by that much, since slow blocks leave more of a busy lane waiting.
  */
 final class PrefetchBudget {
     /**
@@ -35,6 +36,12 @@ final class PrefetchBudget {
     /** The weight of notarized blocks' batches that may be fetched before they are final, besides the lanes' budgets. */
     private static final int NOTARIZED_WEIGHT = 4 * Block.STANDARD_WEIGHT;
 
+    /** A lane goes beyond its budget only while all lanes together have less than this checked ahead, at the standard capacity. */
+    private static final int BORROWING_WEIGHT = 2 * Block.STANDARD_WEIGHT;
+
+    /** A lane's ordered weight counts towards its budget for about this much of the ledger's time. */
+    private static final long RECENT_MILLIS = 1500;
+
     /** @param blockMillis the time of the notarized block that names the batch, if it counts against their budget */
     private record Admitted(BatchDelivery delivery, BatchHeader header, long untilMillis, OptionalLong blockMillis) {}
 
@@ -42,6 +49,9 @@ final class PrefetchBudget {
     private final long lifetimeMillis;
     private final LinkedHashMap<Hash, Admitted> admitted = new LinkedHashMap<>();
     private final Map<Principal, Integer> laneWeights = new HashMap<>();
+
+    /** Each lane's ordered weight, of which the older part has decayed. */
+    private final Map<Principal, Integer> recentWeights = new LinkedHashMap<>();
 
     /** The expiry of each batch that has been ordered and has not expired: its pieces may still come, late or replayed. */
     private final LinkedHashMap<Hash, Long> ordered = new LinkedHashMap<>();
@@ -115,6 +125,9 @@ final class PrefetchBudget {
     @Nullable
     BatchDelivery admit(Hash batch, BatchHeader header) {
         int budget = epoch.capacity().scaled(header.disperser() instanceof NodeId ? sharedLaneWeight() : LANE_WEIGHT);
+        if (weight() - notarizedWeight < epoch.capacity().scaled(BORROWING_WEIGHT)) {
+            budget += recentWeights.getOrDefault(header.disperser(), 0);
+        }
         if (laneWeights.getOrDefault(header.disperser(), 0) + header.weight() > budget) {
             return null;
         }
@@ -150,7 +163,9 @@ final class PrefetchBudget {
     /** Notes that the batch is ordered, and returns the work that has begun on it, if any. */
     @Nullable
     BatchDelivery claim(Hash batch, BatchHeader header) {
-        ordered.putIfAbsent(batch, header.expiryMillis());
+        if (ordered.putIfAbsent(batch, header.expiryMillis()) == null) {
+            recentWeights.merge(header.disperser(), header.weight(), Integer::sum);
+        }
         return release(batch);
     }
 
@@ -177,6 +192,9 @@ final class PrefetchBudget {
 
     /** Advances to a block's time, and reports the batches that have waited a whole lifetime without being ordered. */
     void advanceTo(long blockMillis, Consumer<Hash> givenUp) {
+        long keptMillis = RECENT_MILLIS - Math.clamp(blockMillis - ledgerMillis, 0, RECENT_MILLIS);
+        recentWeights.replaceAll((_, weight) -> (int) (weight * keptMillis / RECENT_MILLIS));
+        recentWeights.values().removeIf(weight -> weight == 0);
         ledgerMillis = blockMillis;
         while (!ordered.isEmpty() && ordered.firstEntry().getValue() < blockMillis) {
             ordered.pollFirstEntry();

@@ -153,6 +153,27 @@ class BatchChecksTest {
     }
 
     @Test
+    void laneThatHasLatelyHadMuchOrderedMayHaveMoreCheckedAhead() {
+        List<Transaction> ordered =
+                Stream.generate(() -> layer.transfer(1, 2, 1)).limit(60).toList();
+        layer.order(ordered.stream().map(this::inALaneOfAMember).toList(), ordered);
+        layer.awaitReady();
+
+        chain.forward(Stream.generate(() -> inALaneOfAMember(layer.transfer(1, 2, 1)))
+                .limit(250)
+                .toList());
+        world.runFor(200);
+
+        int own = 2 * BatchHeader.MAX_WEIGHT;
+        assertThat(layer.executor(0).monitor().metric("unordered_weight"))
+                .isBetween(own + 1L, own + 60L * BatchHeader.MIN_WEIGHT);
+    }
+
+    private SignedHeader inALaneOfAMember(Transaction transaction) {
+        return chain.disperse(new MemberId(1), chain.encode(List.of(transaction)), world.wallMillis());
+    }
+
+    @Test
     void piecesThatComeAfterTheirBlockAreNotCheckedAgain() {
         SignedHeader batch = layer.disperse(sound);
         layer.order(List.of(batch), List.of(sound));

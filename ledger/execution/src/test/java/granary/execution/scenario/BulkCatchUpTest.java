@@ -2,11 +2,14 @@ package granary.execution.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import granary.protocol.certificate.SignedHeader;
 import granary.protocol.genesis.ProtocolVersions;
+import granary.protocol.message.StorageMessage.Forwarded;
 import granary.protocol.message.StorageMessage.PiecesAnswer;
 import granary.protocol.transaction.Transaction;
 import granary.testbed.sim.NetworkSize;
 import granary.testbed.sim.SimNode;
+import granary.testbed.sim.SimProcess;
 import granary.testbed.sim.TestGenesis;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -28,6 +31,47 @@ class BulkCatchUpTest {
         assertThat(executor.monitor().metric("pieces.single_requests")).isZero();
         assertThat(executor.monitor().metric("pieces.bulk_requests"))
                 .isBetween((long) BLOCKS * PIECES_NEEDED, BLOCKS * (silent == 0 ? PIECES_NEEDED : 60L));
+    }
+
+    @Test
+    void partlyForwardedBatchesAreCompletedByOneRequestToEachOfFewHolders() {
+        var layer = new ExecutionLayer(1, new TestGenesis(new NetworkSize(4, 60, 4)));
+        layer.world.links().drop(sent -> sent.carries(Forwarded.class) && isOfEveryFourthHolder(sent.from()));
+
+        SimNode executor = afterAForwardedBlock(layer);
+
+        assertThat(executor.monitor().metric("pieces.single_requests")).isZero();
+        assertThat(executor.monitor().metric("pieces.bulk_requests")).isBetween(1L, (long) PIECES_NEEDED);
+    }
+
+    @Test
+    void piecesThatAreForwardedAfterTheirBlockEndItsFetch() {
+        var layer = new ExecutionLayer(1, new TestGenesis(new NetworkSize(4, 60, 4)));
+        layer.world.links().drop(sent -> sent.carries(PiecesAnswer.class));
+        layer.world
+                .links()
+                .delay(sent -> sent.carries(Forwarded.class) && isOfEveryFourthHolder(sent.from()) ? 100 : 0);
+
+        SimNode executor = afterAForwardedBlock(layer);
+
+        assertThat(executor.monitor().metric("pieces.single_requests")).isZero();
+    }
+
+    private static boolean isOfEveryFourthHolder(SimProcess sender) {
+        return sender instanceof SimNode holder && holder.id().index() % 4 == 0;
+    }
+
+    private static SimNode afterAForwardedBlock(ExecutionLayer layer) {
+        List<Transaction> transfers = IntStream.range(0, BATCHES_EACH)
+                .mapToObj(payer -> layer.transfer(payer, payer + 1, 1))
+                .toList();
+        List<SignedHeader> batches = transfers.stream().map(layer::disperse).toList();
+        layer.chain.forward(batches);
+        layer.world.runFor(20);
+        long height = layer.order(batches, transfers).height();
+        SimNode executor = layer.executor(3);
+        layer.world.runUntil(() -> executor.height() >= height, 200);
+        return executor;
     }
 
     /** A holder of release 0.4 would blame an executor for the request. */

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * Fetches the pieces of many batches with one request to each storage node. A thin batch costs both ends far more in messages
@@ -73,8 +74,30 @@ final class BulkFetch implements Request {
         open = requester.open(this);
     }
 
+    /** The batches may have some pieces already. Holders that have given fewest of those are asked first. */
     void start() {
+        var given = new int[holders];
+        for (NodeId holder : Stream.concat(signers.stream(), others.stream()).toList()) {
+            given[holder.index()] = (int)
+                    left.stream().filter(batch -> batch.isDoneWith(holder)).count();
+            if (given[holder.index()] == left.size()) {
+                open.served(holder);
+            }
+        }
+        signers.sort(Comparator.comparingInt(holder -> given[holder.index()]));
         open.start();
+    }
+
+    /** One of the batches that are left has been offered a piece. */
+    void onOffered() {
+        handOverComplete(takeComplete());
+    }
+
+    void cancel(WantedBatch batch) {
+        if (left.remove(batch) && left.isEmpty()) {
+            open.cancel();
+            ended.accept(left);
+        }
     }
 
     @Override
@@ -90,7 +113,26 @@ final class BulkFetch implements Request {
     @Override
     public int width(int timeouts) {
         return PieceFetcher.width(
-                timeouts, left.stream().mapToInt(WantedBatch::lacking).max().orElse(0), holders);
+                timeouts,
+                left.stream()
+                        .mapToInt(timeouts == 0 ? this::signersToAskFor : WantedBatch::lacking)
+                        .max()
+                        .orElse(0),
+                holders);
+    }
+
+    /** A holder that is asked for the other batches' sake may already have given its piece of this one. */
+    private int signersToAskFor(WantedBatch batch) {
+        int useless = 0;
+        for (int useful = 0, next = 0; useful < batch.lacking() && next < signers.size(); next++) {
+            NodeId holder = signers.get(next);
+            if (!batch.isDoneWith(holder)) {
+                useful++;
+            } else if (!left.stream().allMatch(other -> other.isDoneWith(holder))) {
+                useless++;
+            }
+        }
+        return batch.lacking() + useless;
     }
 
     @Override
@@ -126,11 +168,7 @@ final class BulkFetch implements Request {
             return;
         }
         Optional<Fault> fault = take(answer.pieces());
-        List<FetchedBatch> complete = left.stream()
-                .filter(batch -> batch.lacking() == 0)
-                .map(WantedBatch::fetched)
-                .toList();
-        left.removeIf(batch -> batch.lacking() == 0);
+        List<FetchedBatch> complete = takeComplete();
         if (fault.isPresent()) {
             open.lied(holder, fault.get());
         } else if (left.stream().allMatch(batch -> batch.isDoneWith(holder))) {
@@ -141,6 +179,19 @@ final class BulkFetch implements Request {
             }
             open.refused(holder);
         }
+        handOverComplete(complete);
+    }
+
+    private List<FetchedBatch> takeComplete() {
+        List<FetchedBatch> complete = left.stream()
+                .filter(batch -> batch.lacking() == 0)
+                .map(WantedBatch::fetched)
+                .toList();
+        left.removeIf(batch -> batch.lacking() == 0);
+        return complete;
+    }
+
+    private void handOverComplete(List<FetchedBatch> complete) {
         if (left.isEmpty()) {
             PieceFetcher.finish(open, host.monitor());
         }

@@ -13,7 +13,6 @@ import granary.protocol.message.StorageMessage;
 import granary.protocol.message.StorageMessage.Pieces;
 import granary.protocol.message.StorageMessage.PiecesAnswer;
 import granary.protocol.message.StorageMessage.StripePieces;
-import granary.protocol.message.StorageMessage.StripeRequest;
 import granary.protocol.port.Host;
 import granary.protocol.port.Monitor;
 import granary.protocol.request.OpenRequest;
@@ -76,9 +75,6 @@ public final class PieceFetcher {
     /** The same for batches that nobody waits for. */
     private static final long UNHURRIED_TIMEOUT_MILLIS = 1000;
 
-    /** One request for many pieces asks each storage node for about so many bytes. */
-    private static final int BULK_ANSWER_BYTES = 64 << 10;
-
     /** In a ledger that prunes, a batch whose pieces have not come after so many timeouts is also looked for in the packs. */
     private static final int TIMEOUTS_BEFORE_PACKS = 3;
 
@@ -94,7 +90,10 @@ public final class PieceFetcher {
     private final Map<Long, BulkFetch> bulks = new HashMap<>();
     private @Nullable PackedBatches packed;
     private Function<Hash, @Nullable BlockHeader> orderedIn = _ -> null;
+    private final Map<Hash, InBulk> inBulk = new HashMap<>();
     private long epoch;
+
+    private record InBulk(WantedBatch batch, BulkFetch fetch) {}
 
     /** Creates a fetcher for batches that a transfer or a person is waiting for. */
     public PieceFetcher(Verifier verifier, Host host) {
@@ -170,31 +169,47 @@ public final class PieceFetcher {
 
     /**
      * Fetches distinct batches in bulk, and calls back with some of them at a time until all have come. The caller has checked
-     * their certificates. Only {@link #cancelAll} ends this.
+     * their certificates.
      */
     public void fetchAll(List<CertifiedBatch> batches, Consumer<List<FetchedBatch>> some) {
-        fetchAll(batches, BULK_TIMEOUT_MILLIS, some);
+        fetchAll(batches, _ -> Collections.emptySortedMap(), BULK_TIMEOUT_MILLIS, some);
     }
 
     /** Does the same for batches that nobody waits for, and so hedges later. */
     public void fetchAllUnhurried(List<CertifiedBatch> batches, Consumer<List<FetchedBatch>> some) {
-        fetchAll(batches, UNHURRIED_TIMEOUT_MILLIS, some);
+        fetchAll(batches, _ -> Collections.emptySortedMap(), UNHURRIED_TIMEOUT_MILLIS, some);
     }
 
-    /** Fetches likewise, and hedges as soon as a single fetch would. */
-    public void fetchAllUrgently(List<CertifiedBatch> batches, Consumer<List<FetchedBatch>> some) {
-        fetchAll(batches, MIN_TIMEOUT_MILLIS, some);
+    /**
+     * Fetches likewise, starting with unchecked pieces that holders have already sent, which are too few for each batch.
+     *
+     * @param isUrgent whether to hedge as soon as a single fetch would
+     */
+    public void completeAll(
+            List<CertifiedBatch> batches,
+            Function<Hash, SortedMap<NodeId, Piece>> atHand,
+            boolean isUrgent,
+            Consumer<List<FetchedBatch>> some) {
+        fetchAll(batches, atHand, isUrgent ? MIN_TIMEOUT_MILLIS : BULK_TIMEOUT_MILLIS, some);
     }
 
-    private void fetchAll(List<CertifiedBatch> batches, long leastTimeoutMillis, Consumer<List<FetchedBatch>> some) {
+    private void fetchAll(
+            List<CertifiedBatch> batches,
+            Function<Hash, SortedMap<NodeId, Piece>> atHand,
+            long leastTimeoutMillis,
+            Consumer<List<FetchedBatch>> some) {
         Consumer<WantedBatch> singly =
                 batch -> fetchSingly(batch, Collections.emptySortedMap(), one -> some.accept(List.of(one)));
         boolean hasLeavers = !batches.isEmpty() && storage.nodes().stream().anyMatch(this::hasLeaver);
-        for (List<CertifiedBatch> run : runsOf(batches)) {
+        List<WantedBatch> all = batches.stream().map(this::wanted).toList();
+        for (WantedBatch batch : all) {
+            atHand.apply(batch.id).forEach((holder, piece) -> batch.offer(holder, piece, host.monitor()));
+        }
+        for (List<WantedBatch> run : new BulkRuns(code).ofAlike(all)) {
             if (run.size() == 1
-                    || isLikelyPacked(run.getFirst().id())
-                    || (hasLeavers && run.stream().anyMatch(this::isOfEarlierEpoch))) {
-                run.stream().map(this::wanted).forEach(singly);
+                    || isLikelyPacked(run.getFirst().id)
+                    || (hasLeavers && run.stream().anyMatch(batch -> isOfEarlierEpoch(batch.certified)))) {
+                run.forEach(singly);
             } else {
                 fetchInBulk(run, leastTimeoutMillis, some, left -> left.forEach(singly));
             }
@@ -204,22 +219,16 @@ public final class PieceFetcher {
     /** Fetches one of {@link #runsOf} whose batches may not exist. It calls back once, with those that have come promptly. */
     public void tryAll(List<CertifiedBatch> run, Consumer<List<FetchedBatch>> done) {
         var fetched = new ArrayList<FetchedBatch>();
-        fetchInBulk(run, BULK_TIMEOUT_MILLIS, fetched::addAll, _ -> done.accept(fetched));
+        fetchInBulk(
+                run.stream().map(this::wanted).toList(),
+                BULK_TIMEOUT_MILLIS,
+                fetched::addAll,
+                _ -> done.accept(fetched));
     }
 
     /** Divides the batches into those that one request each may name. */
     public List<List<CertifiedBatch>> runsOf(List<CertifiedBatch> batches) {
-        var runs = new ArrayList<List<CertifiedBatch>>();
-        int answerBytes = BULK_ANSWER_BYTES;
-        for (CertifiedBatch batch : batches) {
-            if (answerBytes >= BULK_ANSWER_BYTES || runs.getLast().size() == StripeRequest.MAX_BATCHES) {
-                runs.add(new ArrayList<>());
-                answerBytes = 0;
-            }
-            runs.getLast().add(batch);
-            answerBytes += PATH_BYTES + code.pieceLength(batch.header());
-        }
-        return runs;
+        return new BulkRuns(code).of(batches, CertifiedBatch::header);
     }
 
     public void cancel(Hash batch) {
@@ -228,11 +237,16 @@ public final class PieceFetcher {
             fetch.open.cancel();
             withPacks(packs -> packs.cancel(batch));
         }
+        InBulk shared = inBulk.remove(batch);
+        if (shared != null) {
+            shared.fetch.cancel(shared.batch);
+        }
     }
 
     public void cancelAll() {
         fetches.clear();
         bulks.clear();
+        inBulk.clear();
         requester.cancelAll();
         withPacks(PackedBatches::cancelAll);
     }
@@ -256,12 +270,16 @@ public final class PieceFetcher {
         }
     }
 
-    /** Takes a piece that its holder has sent unasked, if its batch is being fetched singly. Each holder has one try. */
+    /** Takes a piece that its holder has sent unasked, if its batch is being fetched. Each holder has one try. */
     public void offer(NodeId holder, Hash batch, Piece piece) {
         Fetch fetch = fetches.get(batch);
-        if (fetch != null && fetch.volunteers.add(holder)) {
+        InBulk shared = inBulk.get(batch);
+        if (fetch != null && fetch.batch.volunteers.add(holder)) {
             fetch.open.answered(holder);
             fetch.onOffer(holder, List.of(piece));
+        } else if (shared != null && shared.batch.lacking() > 0) {
+            shared.batch.offer(holder, piece, host.monitor());
+            shared.fetch.onOffered();
         }
     }
 
@@ -313,6 +331,7 @@ public final class PieceFetcher {
             }
         });
         if (batch.lacking() > 0) {
+            batch.volunteers.stream().filter(batch::isDoneWith).forEach(fetch.open::served);
             fetches.put(batch.id, fetch);
             if (isLikelyPacked(batch.id)) {
                 fetch.askPacks();
@@ -323,26 +342,21 @@ public final class PieceFetcher {
     }
 
     private void fetchInBulk(
-            List<CertifiedBatch> run,
+            List<WantedBatch> run,
             long leastTimeoutMillis,
             Consumer<List<FetchedBatch>> some,
             Consumer<List<WantedBatch>> ended) {
         // An answer to another fetcher, or to an earlier incarnation, must not be taken for a false one.
         long number = host.random().nextLong();
-        var bulk = new BulkFetch(
-                host,
-                requester,
-                storage,
-                number,
-                leastTimeoutMillis,
-                run.stream().map(this::wanted).toList(),
-                some,
-                left -> {
-                    if (bulks.remove(number) != null) {
-                        ended.accept(left);
-                    }
-                });
+        var bulk = new BulkFetch(host, requester, storage, number, leastTimeoutMillis, run, some, left -> {
+            if (bulks.remove(number) != null) {
+                run.forEach(batch ->
+                        inBulk.computeIfPresent(batch.id, (_, shared) -> shared.batch.equals(batch) ? null : shared));
+                ended.accept(left);
+            }
+        });
         bulks.put(number, bulk);
+        run.forEach(batch -> inBulk.put(batch.id, new InBulk(batch, bulk)));
         bulk.start();
     }
 
@@ -370,7 +384,6 @@ public final class PieceFetcher {
         /** The leavers that have been asked, each of which may answer once. */
         private final Set<Peer> leavers = new HashSet<>();
 
-        private final Set<NodeId> volunteers = new HashSet<>();
         private final OpenRequest open = requester.open(this);
         private boolean hasAskedHolders;
         private boolean hasAskedPacks;

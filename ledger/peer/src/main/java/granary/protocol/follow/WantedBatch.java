@@ -7,6 +7,7 @@ import granary.protocol.certificate.CertifiedBatch;
 import granary.protocol.crypto.Hash;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.message.StorageMessage.PieceRequest;
+import granary.protocol.port.Monitor;
 import granary.protocol.verify.BatchVerifier;
 import granary.protocol.verify.Fault;
 import granary.protocol.verify.FetchedBatch;
@@ -14,8 +15,10 @@ import granary.protocol.verify.Rejected;
 import granary.protocol.verify.Verified;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /** A batch that is being fetched, and those of its pieces that have come and been checked. */
 final class WantedBatch {
@@ -24,6 +27,9 @@ final class WantedBatch {
     private final BatchVerifier verifier;
     private final BatchCode code;
     private final SortedMap<Integer, Verified<Piece>> pieces = new TreeMap<>();
+
+    /** The holders that have sent a piece unasked. Each has one try. */
+    final Set<NodeId> volunteers = new TreeSet<>();
 
     WantedBatch(CertifiedBatch certified, BatchVerifier verifier) {
         this.certified = certified;
@@ -72,6 +78,12 @@ final class WantedBatch {
             }
         }
         return Optional.empty();
+    }
+
+    void offer(NodeId holder, Piece piece, Monitor monitor) {
+        if (volunteers.add(holder)) {
+            take(List.of(piece)).ifPresent(fault -> monitor.blame(holder, fault));
+        }
     }
 
     FetchedBatch fetched() {

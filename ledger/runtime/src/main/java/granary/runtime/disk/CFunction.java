@@ -7,22 +7,22 @@ import java.lang.invoke.MethodHandle;
 import java.util.Optional;
 
 /** A function of the C library. */
-final class CFunction {
+public final class CFunction {
     private final Optional<MethodHandle> handle;
 
     @SuppressWarnings("restricted")
-    CFunction(String name, MemoryLayout result, MemoryLayout... arguments) {
+    public CFunction(String name, MemoryLayout result, MemoryLayout... arguments) {
         Linker linker = Linker.nativeLinker();
         handle = linker.defaultLookup()
                 .find(name)
                 .map(address -> linker.downcallHandle(address, FunctionDescriptor.of(result, arguments)));
     }
 
-    boolean exists() {
+    public boolean exists() {
         return handle.isPresent();
     }
 
-    Object call(Object... arguments) {
+    public Object call(Object... arguments) {
         try {
             return handle.orElseThrow().invokeWithArguments(arguments);
         } catch (Throwable e) {

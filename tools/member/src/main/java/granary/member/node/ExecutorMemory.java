@@ -4,6 +4,7 @@ import granary.execution.HeapRequirement;
 import granary.protocol.charter.Amendment;
 import granary.protocol.genesis.Epoch;
 import granary.protocol.membership.Directory;
+import granary.runtime.HeapPages;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -25,8 +26,7 @@ record ExecutorMemory(Directory directory, long machineMib, int processors) {
     /** What the ids, keys and recent blocks of an honest peak fill at the standard capacity, with the collector's room. */
     private static final int PEAK_MIB = 1744;
 
-    /** The first touch of memory takes 2.3 s a GiB on a virtual machine, which would otherwise be paid during the first burst. */
-    private static final String TOUCH_AT_START = "-XX:+AlwaysPreTouch";
+    private static final String TOUCH_AT_START = "-D" + HeapPages.TOUCH_PROPERTY + "=true";
 
     List<String> onSharedMachine() {
         int executors = epoch().execution().size();

@@ -34,6 +34,8 @@ public final class PageReader {
 
     private record Results(int number, PackedResults page) {}
 
+    private static final byte[] BLANK_KEY = new byte[EntryView.KEY_BYTES];
+
     private final Disk disk;
     private final StoredBlocks blocks;
     private final PageCodec codec = new PageCodec();
@@ -123,13 +125,14 @@ public final class PageReader {
 
     /** Reads the accounts of a held block. A block with no entries has no pages, and its time does not matter. */
     public BlockAccounts accountsOf(long height) {
-        var stored = new RangeScan(disk, IndexTable.PAGE.key(height), IndexTable.PAGE.key(height + 1));
         LongStream.Builder accounts = LongStream.builder();
         long timeMillis = 0;
-        for (Disk.Entry row = stored.next(); row != null; row = stored.next()) {
-            PackedEntries entries = decode(height, row.value().array());
+        for (Disk.Entry row :
+                disk.scan(IndexTable.PAGE.key(height), IndexTable.PAGE.key(height + 1), Integer.MAX_VALUE)) {
+            // The transactions' keys are not needed, and lie in other rows.
+            PackedEntries entries = codec.decode(height, row.value().array(), (out, _) -> out.put(BLANK_KEY));
             IntStream.range(0, entries.count()).mapToLong(entries::account).forEach(accounts);
-            timeMillis = entries.get(0).timeMillis();
+            timeMillis = new EntryView(ByteBuffer.wrap(entries.bytes().array()), 0).timeMillis();
         }
         return new BlockAccounts(height, timeMillis, accounts.build().toArray());
     }
