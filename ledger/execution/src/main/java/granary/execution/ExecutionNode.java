@@ -10,6 +10,7 @@ import granary.protocol.genesis.ClientId;
 import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
+import granary.protocol.genesis.Pruning;
 import granary.protocol.genesis.Role;
 import granary.protocol.message.ChainMessage;
 import granary.protocol.message.Message;
@@ -109,6 +110,8 @@ public final class ExecutionNode implements NodeMachine {
             parts.chain.tick();
             withReplica(this::tick);
             parts.supply.tick(replica != null && replica.isAtTip());
+            parts.announcer.tick();
+            parts.pruner.tick(replica != null && replica.isAtTip());
             parts.history.tick(replica);
         });
     }
@@ -116,6 +119,9 @@ public final class ExecutionNode implements NodeMachine {
     @Override
     public void enter(NodeIdentity next) {
         identity = next;
+        parts.archivers.enter(next.epoch());
+        parts.announcer.enter(next);
+        parts.pruner.enter(next);
 
         if (hasLeft()) {
             parts.chain.leave();
@@ -176,6 +182,7 @@ public final class ExecutionNode implements NodeMachine {
             parts.clients.disconnected(client);
         } else if (peer instanceof NodeId node) {
             parts.chain.recovery().doubtStopOf(node);
+            parts.archivers.forget(node);
         }
     }
 
@@ -191,7 +198,7 @@ public final class ExecutionNode implements NodeMachine {
         NodeStatus status = parts.history.amend(
                 parts.chain.status().amend(parts.ledgerStatus.of(replica, lastHeight)),
                 parts.chain.status().wasLostAtStart());
-        return lackOf(heap).map(status::adding).orElse(status);
+        return lackOf(heap).or(parts.pruner::remark).map(status::adding).orElse(status);
     }
 
     private Optional<String> lackOf(HeapRequirement needed) {
@@ -201,13 +208,22 @@ public final class ExecutionNode implements NodeMachine {
                         .formatted(needed.inWords(), needed.machineMebibytes()));
     }
 
-    /** Its predecessors will leave, so it must have the whole chain, every result and the key logs, as well as the state. */
+    /** Its predecessors will leave, so it must have all the history that the charter has it keep, as well as the state. */
     @Override
     public Optional<String> obstacleTo(Charter charter) {
         var needed = HeapRequirement.after(identity.epoch(), charter.terms(), opening, parts.replicaContext.tuning());
         NodeStatus status = status();
         if (!needed.isMetBy(heapBytes)) {
             return lackOf(needed);
+        }
+        Pruning pruning = charter.terms().pruning();
+        if (pruning.keepsAll(identity.self()) && parts.archive.excusedHeight() > 0) {
+            return Optional.of("it has yet to fetch the history that it has pruned");
+        }
+        if (pruning.archivers().contains(identity.self().index())
+                && parts.index.isConfigured()
+                && !parts.index.isWholeThrough(Math.max(1, parts.archive.checkpointHeight()))) {
+            return Optional.of("its index lacks older entries");
         }
         if (!status.verified() || !isComplete()) {
             return Optional.of(status.detail());
@@ -221,7 +237,7 @@ public final class ExecutionNode implements NodeMachine {
     public boolean isComplete() {
         return replica != null
                 && replica.height() >= identity.epoch().start().height()
-                && parts.archive.gap().isClosed()
+                && !parts.archive.lacksResults()
                 && parts.chain.isComplete()
                 && parts.history.isIntact();
     }
@@ -304,6 +320,11 @@ public final class ExecutionNode implements NodeMachine {
 
     /** Handles the events that the node's parts report, and answers their queries. */
     private final class Events implements ExecutorParts.Listener {
+        @Override
+        public boolean isVerified() {
+            return status().verified();
+        }
+
         @Override
         public void logGrew() {
             withReplica(Replica::advance);

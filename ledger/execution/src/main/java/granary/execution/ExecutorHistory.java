@@ -11,6 +11,7 @@ import granary.execution.chain.ClosedLog;
 import granary.execution.chain.EchoedChain;
 import granary.execution.index.ClosedEntries;
 import granary.execution.index.EntryIndex;
+import granary.execution.prune.HistoryPruner;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.message.NodeStatus;
 import granary.protocol.port.Disk;
@@ -37,6 +38,7 @@ final class ExecutorHistory {
     private final ClosedHistory closed;
     private final FileRepair repair;
     private final HistoryStatus status;
+    private final HistoryPruner.Stores stores;
 
     ExecutorHistory(
             NodeIdentity identity, Host host, TieredDisk disk, Archive archive, EntryIndex index, EchoedChain chain) {
@@ -45,18 +47,26 @@ final class ExecutorHistory {
         this.chain = chain;
         Genesis genesis = identity.genesis();
         var ids = new ClosedIds(genesis, archive);
+        var keyLogs =
+                new ClosedKeyLogs(genesis, archive, lost -> repair().keyPages().fetch(lost));
         var kinds = new ArrayList<ClosedRows>(List.of(
                 new ClosedChain(ClosedLog.layout(genesis), disk, chain.closedLog()),
                 new ClosedResults(genesis, archive),
                 new ClosedAttestations(ClosedAttestations.layout(identity), archive),
-                new ClosedKeyLogs(genesis, archive, lost -> repair().keyPages().fetch(lost)),
+                keyLogs,
                 ids));
-        if (index.isKept()) {
+        if (index.isConfigured()) {
             kinds.add(new ClosedEntries(genesis, archive, index));
         }
         closed = new ClosedHistory(host, disk.with(ids.layout()), kinds);
         repair = new FileRepair(identity, host, disk, archive, closed.damaged());
         status = new HistoryStatus(host, genesis.volumes(), closed, NEEDED_KINDS);
+        stores =
+                new HistoryPruner.Stores(archive, index, chain.closedLog(), repair.checkpoints(), closed, ids, keyLogs);
+    }
+
+    HistoryPruner.Stores stores() {
+        return stores;
     }
 
     /** Returns the disk through which all the executor's parts must read. */
@@ -90,8 +100,8 @@ final class ExecutorHistory {
     void tick(@Nullable Replica replica) {
 
         long lackedByLog = chain.closedLog().missingBlocks();
-        status.update(lackedByLog, archive.gaps().blocks(), index.held().missing());
-        if (replica != null && replica.isAtTip() && lackedByLog + archive.gaps().blocks() == 0) {
+        status.update(lackedByLog, archive.lackedBlocks(), index.held().missing());
+        if (replica != null && replica.isAtTip() && lackedByLog + archive.lackedBlocks() == 0) {
             checkpoints().search(replica.height());
         }
     }

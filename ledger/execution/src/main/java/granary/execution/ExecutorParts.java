@@ -6,8 +6,12 @@ import granary.execution.catchup.HistoryRepair;
 import granary.execution.catchup.StateSyncClient;
 import granary.execution.chain.EchoedChain;
 import granary.execution.chain.LogReader;
+import granary.execution.chain.LogTable;
 import granary.execution.index.EntryIndex;
 import granary.execution.ledger.Ledger;
+import granary.execution.prune.ArchiveAnnouncer;
+import granary.execution.prune.ArchiverNotices;
+import granary.execution.prune.HistoryPruner;
 import granary.execution.serve.EarlyWatches;
 import granary.execution.serve.OperatorRequestHandler;
 import granary.execution.supply.ExecutionQueue;
@@ -32,7 +36,9 @@ final class ExecutorParts {
                     Attestor.Listener,
                     StateSyncClient.Listener,
                     EchoedChain.Listener,
-                    Replica.Listener {}
+                    Replica.Listener {
+        boolean isVerified();
+    }
 
     final Archive archive;
     final EntryIndex index;
@@ -52,6 +58,9 @@ final class ExecutorParts {
     final VoidBatchReporter voidBatches;
     final EarlyWatches earlyWatches;
     final LedgerStatus ledgerStatus;
+    final ArchiverNotices archivers;
+    final ArchiveAnnouncer announcer;
+    final HistoryPruner pruner;
 
     ExecutorParts(
             NodeIdentity identity,
@@ -68,6 +77,7 @@ final class ExecutorParts {
         evidenceStore = new EvidenceStore(disk);
         evidenceStore.enter(verifier);
         archive = new Archive(identity, host, disk);
+        archive.excuseThrough(LogTable.floorOn(disk));
         index = new EntryIndex(host, disk, archive, tuning.indexing(), tuning.segmentBlocks());
         chain = new EchoedChain(
                 identity,
@@ -93,11 +103,25 @@ final class ExecutorParts {
                 tuning.snapshots().stallMillis(),
                 seed -> Ledger.open(epoch, opening, seed));
         stateSyncClient = new StateSyncClient(identity, host, archive, index, repair, tuning.snapshots(), events);
+        archivers = new ArchiverNotices(epoch, host.clock());
+        announcer = new ArchiveAnnouncer(
+                identity, host, archive, index, history.stores().closed(), events::isVerified);
+        pruner = new HistoryPruner(identity, host, history.stores(), archivers, stateSyncClient::stopBackfill);
         var operators = new OperatorRequestHandler(host, archive, evidenceStore);
         reports = new ExecutionReporter(epoch, host);
         voidBatches = new VoidBatchReporter(epoch, host.network());
-        replicaContext =
-                new Replica.Context(host, tuning, reports, archive, index, chain, supply, reader, attestor, events);
+        replicaContext = new Replica.Context(
+                host,
+                tuning,
+                reports,
+                archive,
+                history.repair().prunedOutcomes(),
+                index,
+                chain,
+                supply,
+                reader,
+                attestor,
+                events);
         earlyWatches = new EarlyWatches();
         nodes = new NodeRouter(
                 host,
@@ -109,6 +133,7 @@ final class ExecutorParts {
                 repair,
                 history.repair(),
                 voidBatches,
+                archivers,
                 running);
         clients = new ClientRouter(host.monitor(), earlyWatches, operators, chain.server(), chain.recovery(), running);
         ledgerStatus = new LedgerStatus(follower, archive, index, stateSyncClient, repair);

@@ -27,12 +27,12 @@ record LedgerStatus(
                     height,
                     stateSyncClient.describeSnapshot().orElse(describeReplay(height)));
         }
-        return archive.gap().isClosed()
+        return !archive.lacksResults()
                 ? new NodeStatus(NodeStatus.State.READY, height, describeIndex())
                 : new NodeStatus(
                         NodeStatus.State.REFILLING,
                         height,
-                        "lacks the results of " + archive.gaps().blocks() + " older blocks" + describeRepair());
+                        "lacks the results of " + archive.lackedBlocks() + " older blocks" + describeRepair());
     }
 
     /** A hole in the index does not count as a fault of the layer, so the node is still ready. */

@@ -5,6 +5,7 @@ import granary.execution.catchup.FileRepair;
 import granary.execution.catchup.HistoryRepair;
 import granary.execution.catchup.StateSyncClient;
 import granary.execution.chain.EchoedChain;
+import granary.execution.prune.ArchiverNotices;
 import granary.execution.supply.ExecutionQueue;
 import granary.protocol.genesis.Guest;
 import granary.protocol.genesis.Layer;
@@ -32,6 +33,7 @@ record NodeRouter(
         HistoryRepair repair,
         FileRepair fileRepair,
         VoidBatchReporter voidBatches,
+        ArchiverNotices archivers,
         Supplier<Optional<Replica>> replica) {
     void route(Peer sender, Message message) {
         switch (sender) {
@@ -54,6 +56,7 @@ record NodeRouter(
                 chain.onAttested(peer, attestation.statement());
                 withReplica(_ -> attestor.receive(peer, attestation));
             }
+            case ExecutionMessage.Archived notice -> archivers.receive(peer, notice);
             case OperatorMessage.StopRequest request -> chain.recovery().onPeerStopped(peer, request.stop());
             case ExecutionMessage.ChunkAnswer chunk -> {
                 stateSyncClient.receive(peer, chunk);

@@ -3,6 +3,7 @@ package granary.execution;
 import granary.execution.archive.Archive;
 import granary.execution.archive.Checkpointer;
 import granary.execution.attest.Attestor;
+import granary.execution.catchup.PrunedOutcomes;
 import granary.execution.catchup.StateSyncServer;
 import granary.execution.chain.EchoedChain;
 import granary.execution.chain.LogReader;
@@ -47,6 +48,7 @@ final class Replica {
             ExecutionTuning tuning,
             ExecutionReporter reports,
             Archive archive,
+            PrunedOutcomes prunedOutcomes,
             EntryIndex index,
             EchoedChain chain,
             ExecutionQueue supply,
@@ -105,8 +107,8 @@ final class Replica {
         checkpointer = new Checkpointer(
                 node.archive, host, restored, node.tuning.checkpoints(), node.index::afterQueued, this::advance);
         serving = new HostScope(host);
-        clients =
-                new ClientRequestHandler(identity, serving.host(), node.archive, restored, node.tuning.recentBlocks());
+        clients = new ClientRequestHandler(
+                identity, serving.host(), node.archive, node.prunedOutcomes, restored, node.tuning.recentBlocks());
         indexServer = new IndexServer(identity.epoch(), serving.host(), node.index, ledger);
         stateSyncServer = new StateSyncServer(
                 host,

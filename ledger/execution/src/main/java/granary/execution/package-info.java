@@ -18,6 +18,7 @@
  *       when the node is far behind or its disk is empty. Closed volumes move into files, as {@link granary.protocol.rows}
  *       describes, and a {@code checkpoint} file lets a replay start near the blocks that it needs.
  *   <li>{@code index}, if the operator opts in, keeps every entry, and serves feeds and statements from them.
+ *   <li>{@code prune}, if the charter names archivers, lets the other executors delete what those hold.
  * </ol>
  *
  * <h2>Whom it distrusts</h2>
@@ -51,6 +52,7 @@
  *   <li>A node that holds a block's results also holds what that block appended to the key logs.
  *   <li>An id leaves memory only once its window has closed and the index on disk has it.
  *   <li>An absence or a displacement is signed only past the end of the id's window, and only with the results of all of it.
+ *   <li>No history is deleted unless more than f of the present archivers have just said that they are verified and hold it.
  *   <li>Nothing is answered unless the node is at the tip, and no read below its floor.
  * </ul>
  */

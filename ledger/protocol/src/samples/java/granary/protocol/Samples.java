@@ -241,6 +241,8 @@ public final class Samples {
                 ExecutionMessage.Chunk.refusal(3),
                 new ExecutionMessage.ChunkBusy(3, 250),
                 new ExecutionMessage.ChunkCancel(3),
+                new ExecutionMessage.Archived(385_000, true),
+                new ExecutionMessage.ChunkRequest(14, new ChunkQuery.Period(1_800_000_000_000L, 1L << 32)),
                 new ClientMessage.Submit(7, List.of(ALONE.bytes(), Bytes.EMPTY)),
                 new ClientMessage.SubmitReply(ClientMessage.SubmitReply.Intent.BEST_EFFORT, List.of(7L, 9L), 3, true),
                 new ClientMessage.Watch(List.of(ALONE.key())),

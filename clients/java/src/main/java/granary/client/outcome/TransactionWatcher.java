@@ -45,6 +45,9 @@ public final class TransactionWatcher implements OpenOutcomeQueries<TransactionW
     /** The first wait before more executors are asked. It then backs off. */
     private static final long FIRST_TIMEOUT_MILLIS = 500;
 
+    /** An executor that has pruned an id's window must fetch it, so for this many rounds only those that keep it are asked. */
+    private static final int ROUNDS_OF_ARCHIVERS = 3;
+
     private record Caller(long deadlineMillis, Consumer<Answer> answer) {}
 
     public static final class Watched extends OutcomeQuery {
@@ -200,7 +203,12 @@ public final class TransactionWatcher implements OpenOutcomeQueries<TransactionW
     private void nextRound(Watched watched, long nowMillis) {
         int few = watched.round == 0 ? 1 : executors.quorum();
         watched.toAsk.clear();
-        watched.toAsk.addAll(executors.first(watched.closing || watched.round > 1 ? executors.size() : few));
+        int count = watched.closing || watched.round > 1 ? executors.size() : few;
+        long ageMillis = ledgerMillis.getAsLong() - watched.key.id().closesMillis(timing);
+        watched.toAsk.addAll(
+                watched.round < ROUNDS_OF_ARCHIVERS
+                        ? executors.firstKeeping(ageMillis, count)
+                        : executors.first(count));
         watched.dueMillis = nowMillis + Backoff.millisAfter(FIRST_TIMEOUT_MILLIS, watched.round++);
     }
 

@@ -3,6 +3,7 @@ package granary.client.peer;
 import granary.protocol.genesis.Committee;
 import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.Pruning;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -18,12 +19,14 @@ public final class ExecutorSelector {
     private final PeerHealth peerHealth;
     private final List<NodeId> order;
     private final int quorum;
+    private final Pruning pruning;
     private int current;
 
     public ExecutorSelector(Epoch epoch, int member, PeerHealth peerHealth) {
         this.peerHealth = peerHealth;
         order = order(epoch, member);
         quorum = epoch.execution().quorum();
+        pruning = epoch.terms().pruning();
     }
 
     /**
@@ -61,6 +64,13 @@ public final class ExecutorSelector {
             }
         }
         return chosen;
+    }
+
+    /** Works as {@link #first} does, among the executors that must still keep history of that age. */
+    public List<NodeId> firstKeeping(long ageMillis, int count) {
+        return !pruning.prunes() || ageMillis < pruning.keepMillis()
+                ? first(count)
+                : first(size()).stream().filter(pruning::keepsAll).limit(count).toList();
     }
 
     /** Returns a quorum of usable executors. Successive turns go round all of them. */

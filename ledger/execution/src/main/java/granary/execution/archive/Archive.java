@@ -3,6 +3,7 @@ package granary.execution.archive;
 import granary.execution.checkpoint.CheckpointFile;
 import granary.execution.ledger.ExecutedBlock;
 import granary.execution.ledger.Ledger;
+import granary.execution.ledger.dedup.IdWindow;
 import granary.execution.ledger.history.HistoryFrontier;
 import granary.execution.ledger.history.LedgerHead;
 import granary.execution.ledger.history.SealedHead;
@@ -16,7 +17,6 @@ import granary.protocol.genesis.ClientId;
 import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.Signed;
 import granary.protocol.genesis.Volumes;
-import granary.protocol.limit.FairScheduler;
 import granary.protocol.message.ChunkQuery;
 import granary.protocol.port.Disk;
 import granary.protocol.port.DiskHeader;
@@ -37,36 +37,24 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongUnaryOperator;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An executor's on-disk store of block records, results, checkpoints and downloaded snapshots, which also schedules and
- * rate-limits the background reads of them. It tracks which blocks it holds.
+ * An executor's on-disk store of block records, results, checkpoints and downloaded snapshots. It tracks which blocks it holds.
  */
 public final class Archive {
     /** A ledger that has been restored from a checkpoint. */
     public record Restored(Ledger ledger, Checkpoint checkpoint) {}
-
-    /** This rate limits the disk reads of all members together, which run on one of the two background threads. */
-    private static final long MEMBERS_BYTES_PER_SECOND = 256 << 20;
-
-    /** The burst that {@link #MEMBERS_BYTES_PER_SECOND} allows. */
-    private static final long MEMBER_BURST_BYTES = 4 << 20;
-
-    /** A task costs this much beyond what it reads. */
-    private static final long TASK_COST_BYTES = 16 << 10;
-
-    /** How soon a read that met damaged rows is tried again. */
-    private static final long LOST_RETRY_MILLIS = 1000;
 
     private final Disk disk;
 
     private final Host host;
     private final StoredBlocks blocks;
     private final IdIndex index;
-    private final FairScheduler members;
+    private final ArchiveReads reads;
     private final PinnedUndos pinnedUndos;
 
     /** The key logs that have entries, by number, as of the last block that was appended. */
@@ -76,6 +64,14 @@ public final class Archive {
     private ArchiveGaps gaps;
     private long checkpointHeight;
     private long checkpointMillis;
+    private long excusedHeight;
+
+    /** A replay that was stopped may still report blocks through this height, whose rows have been deleted. */
+    private long prunedHeight;
+
+    /** Counts the times that the excused height has fallen. */
+    private int refills;
+
     private HistoryFrontier checkpointHistory = HistoryFrontier.EMPTY;
 
     /** The archive holds nothing that cannot be computed again, so an empty one is simply a ledger at height 0. */
@@ -88,7 +84,7 @@ public final class Archive {
         }
         blocks = new StoredBlocks(disk);
         index = new IdIndex(epoch.timing(), indexSeed());
-        members = new FairScheduler(host.clock(), MEMBERS_BYTES_PER_SECOND, MEMBER_BURST_BYTES, 1);
+        reads = new ArchiveReads(host, disk);
         gaps = ArchiveGaps.storedOn(disk);
         pinnedUndos = new PinnedUndos(disk);
     }
@@ -141,7 +137,9 @@ public final class Archive {
         return _ -> {
             try (var file = new CheckpointFile(
                     FileCatalogue.FILED.has(disk, name) ? disk.files().open(name) : null, network)) {
-                return file.part(part.number()).orElse(new byte[0]);
+                return file.part(part.number())
+                        .or(() -> part.number() == 0 ? new CheckpointHeads(disk).at(part.height()) : Optional.empty())
+                        .orElse(new byte[0]);
             }
         };
     }
@@ -149,6 +147,84 @@ public final class Archive {
     /** Returns the highest gap, which is closed only if there is none. */
     public ArchiveGap gap() {
         return gaps.highest();
+    }
+
+    /** The gaps through this height need not be filled, because the archivers have the duty to keep those blocks. */
+    public long excusedHeight() {
+        return excusedHeight;
+    }
+
+    public void excuseThrough(long height) {
+        refills += height < excusedHeight ? 1 : 0;
+        prunedHeight = Math.min(prunedHeight, height);
+        excusedHeight = height;
+    }
+
+    int refills() {
+        return refills;
+    }
+
+    /** Counts the blocks whose results must still be fetched. */
+    public long lackedBlocks() {
+        return gaps.blocksAbove(excusedHeight);
+    }
+
+    public boolean lacksResults() {
+        return gap().heldFrom() - 1 > excusedHeight;
+    }
+
+    /** Whether even the block above the highest gap need no longer be kept. This reads the disk. */
+    public boolean isGapOld(long keepMillis) {
+        return gap().heldFrom() <= checkpointHeight && isBefore(gap().heldFrom(), horizonMillis(keepMillis));
+    }
+
+    /**
+     * Returns a task that counts the volumes which need no longer be kept, up to the number that it is given. It counts none unless they
+     * reach past every gap. So many are known to be that old.
+     */
+    public LongUnaryOperator oldVolumes(long keepMillis, long known) {
+        Volumes volumes = epoch.genesis().volumes();
+        long horizonMillis = horizonMillis(keepMillis);
+        long least = Math.max(known + 1, volumes.of(gap().heldFrom() - 1) + 1);
+        long most = volumes.of(checkpointHeight);
+        return limit -> {
+            long found = Math.min(known, limit);
+            // Mostly no further volume is old, and the first probe shows that.
+            for (long low = least, high = Math.min(most, limit), probe = low; low <= high; probe = (low + high) / 2) {
+                if (isBefore(volumes.firstHeight(probe), horizonMillis)) {
+                    found = probe;
+                    low = probe + 1;
+                } else {
+                    high = probe - 1;
+                }
+            }
+            return found;
+        };
+    }
+
+    /** A start needs the id window, however short the time to keep is. */
+    private long horizonMillis(long keepMillis) {
+        return Math.min(checkpointMillis - keepMillis, IdWindow.earliestBlockMillis(epoch.timing(), checkpointMillis));
+    }
+
+    private boolean isBefore(long height, long timeMillis) {
+        return LostRowsException.unlessLost(() -> blocks.findRecord(height))
+                .flatMap(Function.identity())
+                .filter(record -> record.timeMillis() < timeMillis)
+                .isPresent();
+    }
+
+    /** Makes one gap of the blocks through that height, and adds that to the writes that delete them. */
+    public Writes prune(long last, Writes writes) {
+        prunedHeight = last;
+        reads.onPruned();
+        gaps = gaps.with(new ArchiveGap(0, last + 1));
+        return writes.put(ArchiveTable.GAP.key(), gaps.encode());
+    }
+
+    /** Whether a read may still take pruned blocks for held. */
+    public boolean hasReadsFromBeforePruning() {
+        return reads.areAnyStale();
     }
 
     /** Reads the block of the latest checkpoint from the disk. Without a checkpoint it is block 0. */
@@ -192,42 +268,19 @@ public final class Archive {
         disk.write(new Writes(), written);
     }
 
-    /** Runs a task in the background, once it is sure to find everything that has been appended. If it meets damaged rows, it runs again until they have been repaired. */
+    /** See {@link ArchiveReads#query}. */
     public <T> void query(Supplier<T> task, Consumer<T> done) {
-        disk.write(
-                new Writes(),
-                () -> host.workers()
-                        .runInBackground(
-                                () -> LostRowsException.unlessLost(task), orRetry(done, () -> query(task, done))));
+        reads.query(task, done);
     }
 
-    /** Works as {@link #query} does, and also gives the callback the task's cost, so that a peer can be charged. */
+    /** See {@link ArchiveReads#queryMetered}. */
     public <T> void queryMetered(Function<ArchiveReader, T> task, ObjLongConsumer<T> done) {
-        disk.write(new Writes(), () -> runMetered(task, done));
+        reads.queryMetered(task, done);
     }
 
-    /**
-     * Works as {@link #query} does, but in the member's turn and under its rate limit. The caller bounds how many tasks
-     * a member has in flight.
-     */
-    public <T> void queryFor(ClientId client, Function<ArchiveReader, T> task, Consumer<T> done) {
-        FairScheduler.Job job = finished ->
-                runMetered(reader -> LostRowsException.unlessLost(() -> task.apply(reader)), (result, costBytes) -> {
-                    finished.accept(costBytes);
-                    orRetry(done, () -> queryFor(client, task, done)).accept(result);
-                });
-        disk.write(new Writes(), () -> members.submit(client, job));
-    }
-
-    private <T> Consumer<Optional<T>> orRetry(Consumer<T> done, Runnable retry) {
-        return result -> result.ifPresentOrElse(done, () -> host.clock().after(LOST_RETRY_MILLIS, retry));
-    }
-
-    private <T> void runMetered(Function<ArchiveReader, T> task, ObjLongConsumer<T> done) {
-        var reader = new ArchiveReader(disk);
-        host.workers()
-                .runInBackground(
-                        () -> task.apply(reader), result -> done.accept(result, TASK_COST_BYTES + reader.costBytes()));
+    /** See {@link ArchiveReads#queryFor}. */
+    public <T> void queryFor(ClientId client, Function<ArchiveReader, T> task, T ifPruned, Consumer<T> done) {
+        reads.queryFor(client, task, ifPruned, done);
     }
 
     /** Writes checked records or results of a gap. They count as held only once {@link #hold} says so. */
@@ -237,7 +290,7 @@ public final class Archive {
 
     /** Takes blocks out of the gaps. Their records, their results and their part of the id index must be stored. */
     public void hold(long first, long last) {
-        gaps = gaps.without(first, last);
+        gaps = gaps.without(Math.max(first, prunedHeight + 1), Math.max(last, prunedHeight));
         disk.write(new Writes().put(ArchiveTable.GAP.key(), gaps.encode()), () -> {});
     }
 

@@ -44,6 +44,11 @@ public record ArchiveGaps(List<ArchiveGap> open) implements Encodable {
         return open.stream().mapToLong(ArchiveGap::blocks).sum();
     }
 
+    /** Counts only the blocks above that height. */
+    public long blocksAbove(long height) {
+        return height == 0 ? blocks() : without(1, height).blocks();
+    }
+
     public boolean touches(long first, long last) {
         return open.stream().anyMatch(gap -> gap.touches(first, last));
     }

@@ -26,6 +26,8 @@ enum ArchiveTable {
     KEY_USES(16),
     /** Roots of a key log's complete subtrees, by log, then the index after the subtree, and then level. */
     KEY_SUBTREE(17),
+    /** {@link CheckpointHeads}, by height. */
+    CHECKPOINT_HEAD(18),
     /** Checkpoint deltas, by generation and then sequence. */
     DELTA(Writes.SHORT_LIVED),
     /** The undo patches of pinned heights, by pin, then page and then run. They are as short-lived as deltas. */

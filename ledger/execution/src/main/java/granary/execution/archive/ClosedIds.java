@@ -7,6 +7,7 @@ import granary.protocol.crypto.HashDomain;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.Timing;
 import granary.protocol.port.Disk;
+import granary.protocol.port.ImmutableFiles.Name;
 import granary.protocol.port.Writes;
 import granary.protocol.rows.ClosedChain;
 import granary.protocol.rows.ClosedRows;
@@ -58,6 +59,9 @@ public final class ClosedIds implements ClosedRows {
     /** The blocks that were held when the latest file's dueness was asked for. Tasks read it. */
     private volatile ClosedChain.Span held = new ClosedChain.Span(1, 0);
 
+    /** How often the archive had gone back to fetching excused blocks by then. */
+    private int refills;
+
     public ClosedIds(Genesis genesis, Archive archive) {
         this.archive = archive;
         timing = genesis.timing();
@@ -92,12 +96,14 @@ public final class ClosedIds implements ClosedRows {
         return endMillis(number) <= archive.checkpointMillis();
     }
 
-    /** Every block in which one of the file's ids could run must be above the gaps. */
+    /** Every block in which one of the file's ids could run must be above the gaps, or in the one that stays unfilled. */
     @Override
     public Predicate<Disk> dueness(long number) {
         long heldFrom = archive.gap().heldFrom();
         held = new ClosedChain.Span(heldFrom, archive.checkpointHeight());
-        return rows -> heldFrom == 1
+        refills = archive.refills();
+        boolean lacksNoOther = archive.gap().heldThrough() == 0 && !archive.lacksResults();
+        return rows -> lacksNoOther
                 || new StoredBlocks(rows)
                         .findRecord(heldFrom)
                         .filter(record -> record.timeMillis() <= startMillis(number))
@@ -106,7 +112,24 @@ public final class ClosedIds implements ClosedRows {
 
     @Override
     public RowCheck check(long number) {
-        return RowCheck.NONE;
+        return new RowCheck() {
+            @Override
+            public boolean step(Disk rows, Writes recomputed) {
+                return false;
+            }
+
+            // A backfill may have added rows since they were copied.
+            @Override
+            public boolean stillHolds() {
+                return refills == archive.refills();
+            }
+        };
+    }
+
+    /** Returns the first file with an id that could run at that time or later. */
+    public Name firstFileNeededFrom(long timeMillis) {
+        long bin = IdIndex.firstBinAt(Math.max(0, timeMillis - timing.idWindowMillis()));
+        return layout.nameOf(layout.numberOf(ArchiveTable.INDEX.key(bin)));
     }
 
     @Override

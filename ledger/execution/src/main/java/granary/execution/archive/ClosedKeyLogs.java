@@ -9,7 +9,9 @@ import granary.protocol.keys.KeyLog;
 import granary.protocol.keys.log.KeyLogPage;
 import granary.protocol.keys.log.KeyUse;
 import granary.protocol.port.Disk;
+import granary.protocol.port.ImmutableFiles.Name;
 import granary.protocol.port.Writes;
+import granary.protocol.register.KeyLogHead;
 import granary.protocol.register.RecordKey;
 import granary.protocol.rows.ClosedChain;
 import granary.protocol.rows.ClosedRows;
@@ -21,6 +23,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
 
@@ -44,6 +47,13 @@ public final class ClosedKeyLogs implements ClosedRows {
      * @param blocks no other block has an entry in these pages
      */
     public record LostPages(long file, RecordKey.OfKeyLog log, List<MerkleFrontier> ends, ClosedChain.Span blocks) {}
+
+    /**
+     * The files of one log that pruning deletes.
+     *
+     * @param subtrees deletes the subtrees over them, except those that later pages' proofs need
+     */
+    public record Cut(Name series, long lowestKept, Writes subtrees) {}
 
     /** A run's key has its log's number, and then the index after its last entry. */
     record Layout(Hash label, long entriesPerFile) implements RowLayout {
@@ -150,6 +160,34 @@ public final class ClosedKeyLogs implements ClosedRows {
     @Override
     public RowCheck check(long number) {
         return new PageWalk(number);
+    }
+
+    /** Returns a task that finds the files which only the blocks through a height need. */
+    public LongFunction<List<Cut>> cuts() {
+        List<KeyLogHead> heads = archive.keyLogHeads();
+        StoredKeyLogs logs = archive.keyLogs();
+        return last -> heads.stream()
+                .filter(head -> head.size() > layout.entriesPerFile)
+                .flatMap(head -> LostRowsException.unlessLost(() -> cut(logs, head, last)).flatMap(cut -> cut).stream())
+                .toList();
+    }
+
+    /** The page with the last entry of those blocks stays, because a start and a backfill read back to it. */
+    private Optional<Cut> cut(StoredKeyLogs logs, KeyLogHead head, long last) {
+        long page = logs.pageBeforeRecent(head, use -> use.height() > last);
+        long series = head.key().number() * FILES_PER_LOG;
+        long lowestKept = series + page / layout.entriesPerFile;
+        return logs.entry(head.key(), page)
+                .filter(use -> use.height() <= last)
+                .flatMap(_ -> logs.frontier(head.key(), layout.firstIndex(lowestKept)))
+                .map(frontier -> {
+                    var subtrees = new Writes()
+                            .deleteRange(
+                                    ArchiveTable.KEY_SUBTREE.key(head.key().number()),
+                                    ArchiveTable.KEY_SUBTREE.key(head.key().number(), frontier.size() + 1));
+                    StoredKeyLogs.putPeaks(subtrees, head.key(), frontier);
+                    return new Cut(layout.nameOf(series), lowestKept, subtrees);
+                });
     }
 
     private static RecordKey.OfKeyLog logOf(long number) {

@@ -84,6 +84,11 @@ public final class IdIndex {
      * if it is unknown, because a part of the id's window lies in the gap.
      */
     public Optional<IdStatus> statusOf(ArchiveReader reader, TransactionKey key, ArchiveGap gap, long ranHeight) {
+        if (!gap.isClosed()
+                && reader.blocks().record(gap.heldFrom()).timeMillis()
+                        > key.id().closesMillis(timing)) {
+            return Optional.empty();
+        }
         var candidates = new TreeSet<Long>();
         collect(reader.disk(), key, keyedHash.ofId(key), candidates);
         collect(reader.disk(), key, keyedHash.ofBody(key), candidates);

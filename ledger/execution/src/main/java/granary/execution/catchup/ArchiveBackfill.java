@@ -92,7 +92,7 @@ final class ArchiveBackfill {
     }
 
     /** Splits the blocks into runs of about one chunk, each of which starts with a block that has results. */
-    private static List<List<BlockRecord>> chunksOf(List<BlockRecord> records) {
+    static List<List<BlockRecord>> chunksOf(List<BlockRecord> records) {
         var chunks = new ArrayList<List<BlockRecord>>();
         long room = -1;
         for (BlockRecord record : records) {
@@ -132,15 +132,19 @@ final class ArchiveBackfill {
     }
 
     private static Writes checkResults(byte[] answer, List<BlockRecord> records, IdIndex index) {
-        List<PackedResults> blocks = LayoutReader.decode(
-                answer,
-                in -> records.stream()
-                        .map(record -> checked(record, in.raw(record.results() * Result.BYTES)))
-                        .toList());
+        List<PackedResults> blocks = checkedResults(answer, records);
         var writes = new Writes();
         blocks.forEach(results -> StoredBlocks.putResults(writes, results));
         index.put(writes, blocks);
         return writes;
+    }
+
+    static List<PackedResults> checkedResults(byte[] answer, List<BlockRecord> records) {
+        return LayoutReader.decode(
+                answer,
+                in -> records.stream()
+                        .map(record -> checked(record, in.raw(record.results() * Result.BYTES)))
+                        .toList());
     }
 
     private static PackedResults checked(BlockRecord record, byte[] bytes) {

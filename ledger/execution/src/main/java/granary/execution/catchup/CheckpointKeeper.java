@@ -1,5 +1,6 @@
 package granary.execution.catchup;
 
+import granary.execution.archive.CheckpointHeads;
 import granary.execution.checkpoint.CheckpointFile;
 import granary.execution.checkpoint.CheckpointWalk;
 import granary.execution.ledger.Ledger;
@@ -24,6 +25,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +34,7 @@ import org.jspecify.annotations.Nullable;
  * Keeps a checkpoint file for the last block of every 128th volume, and for every opening block. It writes one as the block
  * runs. One that it has missed or that is damaged comes from the peers, once more than f of them name the same head.
  * The executor is not ready while it lacks one that the peers may have, or disks that are replaced in turn would lose them all.
+ * Of a checkpoint in the history that it need not keep, it wants only the head.
  */
 public final class CheckpointKeeper {
     /** The volumes between two checkpoint files. */
@@ -62,6 +65,11 @@ public final class CheckpointKeeper {
     /** The checkpoints whose blocks this node will not run again, and that it has yet to get or to find unobtainable. */
     private final NavigableSet<Long> missed = new TreeSet<>();
 
+    /** The checkpoints whose heads the database has. */
+    private final NavigableSet<Long> heads;
+
+    private long excusedHeight;
+    private long ledgerHeight;
     private Epoch epoch;
     private @Nullable CheckpointBuild writing;
     private @Nullable CheckpointBuild fetching;
@@ -86,6 +94,9 @@ public final class CheckpointKeeper {
         FileCatalogue.FILED
                 .between(disk, CheckpointFile.KIND, 0, Long.MAX_VALUE, Integer.MAX_VALUE)
                 .forEach(name -> filed.add(name.number()));
+        heads = new CheckpointHeads(disk).heights(true);
+        unobtainable.addAll(new CheckpointHeads(disk).heights(false));
+        unobtainable.removeAll(filed);
     }
 
     /** Answers of two committees must not add up, so a survey that is under way comes to nothing. */
@@ -104,10 +115,49 @@ public final class CheckpointKeeper {
     /** A ledger goes on from this height, after a start or a snapshot. */
     public void onLedgerLoaded(long ledgerHeight) {
         for (long height = dueBelow(ledgerHeight + 1); height > 0; height = dueBelow(height)) {
-            if (!filed.contains(height) && !unobtainable.contains(height)) {
+            if (!has(height) && !unobtainable.contains(height)) {
                 missed.add(height);
             }
         }
+    }
+
+    public void keepOnlyHeadsThrough(long height) {
+        long before = excusedHeight;
+        excusedHeight = height;
+        missed.removeIf(missing -> missing <= height && heads.contains(missing));
+        if (height < before) {
+            onLedgerLoaded(before);
+        }
+    }
+
+    /** Returns a task that copies the heads of the files through a height, for the database. */
+    public LongFunction<Writes> headsOfFiles() {
+        List<Long> heights = List.copyOf(filed);
+        Epoch known = epoch;
+        return last -> {
+            var writes = new Writes();
+            heights.stream().filter(height -> height <= last).forEach(height -> {
+                try (CheckpointFile file = open(known, height)) {
+                    file.part(0).ifPresent(head -> CheckpointHeads.put(writes, height, head));
+                }
+            });
+            return writes;
+        };
+    }
+
+    /** A head that its file did not give up is asked of the peers in due course. */
+    public void onFilesDeletedThrough(long last) {
+        List<Long> deleted = List.copyOf(filed.headSet(last, true));
+        filed.headSet(last, true).clear();
+        disk.write(
+                new Writes(),
+                () -> deleted.stream()
+                        .filter(height -> new CheckpointHeads(disk).at(height).isPresent())
+                        .forEach(heads::add));
+    }
+
+    private boolean has(long height) {
+        return filed.contains(height) || (height <= excusedHeight && heads.contains(height));
     }
 
     /** The server is that of the ledger which has just run this block. */
@@ -144,7 +194,8 @@ public final class CheckpointKeeper {
     }
 
     /** Looks for the next checkpoint to fetch, at or below the ledger's height. */
-    public void search(long ledgerHeight) {
+    public void search(long reachedHeight) {
+        ledgerHeight = reachedHeight;
         if (writing != null || fetching != null || surveying || host.clock().steadyMillis() < retryFromMillis) {
             return;
         }
@@ -165,7 +216,7 @@ public final class CheckpointKeeper {
         searchedFrom = Math.min(searchedFrom, ledgerHeight + 1);
         do {
             searchedFrom = dueBelow(searchedFrom);
-        } while (searchedFrom > 0 && filed.contains(searchedFrom));
+        } while (searchedFrom > 0 && has(searchedFrom));
         if (searchedFrom > 0) {
             survey(searchedFrom);
         } else {
@@ -231,19 +282,27 @@ public final class CheckpointKeeper {
         int honestPeers = honestPeers();
         Runnable giveUp = () -> {
             // Silence shows nothing, unless it may all be that of faulty peers.
+            boolean wasMissed = missed.contains(height);
             if (lacking.cardinality() + named.size() >= honestPeers) {
                 onUnobtainable(height);
             }
             surveying = false;
             failures++;
             fetcher.reset();
+            if (wasMissed && !missed.contains(height)) {
+                searchOn();
+            }
         };
         Clock.Timer timeout = host.clock().after(SURVEY_MILLIS, giveUp);
         Consumer<LedgerHead> vouched = fetcher.takeUnlessReset(head -> {
             surveying = false;
             timeout.cancel();
             fetcher.reset();
-            fetch(head);
+            if (height <= excusedHeight && !filed.contains(height)) {
+                keepHead(head);
+            } else {
+                fetch(head);
+            }
         });
 
         Consumer<NodeId> refused = peer -> {
@@ -276,13 +335,35 @@ public final class CheckpointKeeper {
         }
     }
 
+    private void keepHead(LedgerHead head) {
+        var writes = new Writes();
+        CheckpointHeads.put(writes, head.height(), head.encode());
+        disk.write(writes, () -> {});
+        heads.add(head.height());
+        missed.remove(head.height());
+        unobtainable.remove(head.height());
+        triedRepairs.remove(head.height());
+        searchOn();
+    }
+
+    /** A wiped node on an old ledger has thousands of checkpoints to ask about, so it waits for no tick between them. */
+    private void searchOn() {
+        if (!missed.isEmpty()) {
+            host.clock().after(0, () -> search(ledgerHeight));
+        }
+    }
+
     private int honestPeers() {
         return epoch.execution().size() - 1 - epoch.execution().faults();
     }
 
     private void onUnobtainable(long height) {
         damaged.onBeyondRepair(CheckpointFile.nameAt(height));
-        unobtainable.add(height);
+        if (unobtainable.add(height) && !filed.contains(height) && !heads.contains(height)) {
+            var note = new Writes();
+            CheckpointHeads.putUnobtainable(note, height);
+            disk.write(note, () -> {});
+        }
         missed.remove(height);
     }
 
@@ -304,7 +385,11 @@ public final class CheckpointKeeper {
             failures += published ? 0 : 1;
             if (lackedRoom) {
                 // The peers may have been writing theirs when they were first asked.
-                unobtainable.remove(height);
+                if (unobtainable.remove(height) && !heads.contains(height)) {
+                    var note = new Writes();
+                    CheckpointHeads.remove(note, height);
+                    disk.write(note, () -> {});
+                }
                 missed.add(height);
                 retryFromMillis = host.clock().steadyMillis() + REST_MILLIS;
             } else if (!published && lackingPart.cardinality() >= honestPeers()) {

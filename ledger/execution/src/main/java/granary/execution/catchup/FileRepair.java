@@ -8,13 +8,14 @@ import granary.protocol.port.Host;
 import granary.protocol.port.NodeIdentity;
 import granary.protocol.rows.DamagedFiles;
 
-/** Fetches what only closed files can lack: checkpoints, and single pages of key logs. It runs beside state sync. */
+/** Fetches what only closed files can lack: checkpoints, single pages of key logs, and pruned outcomes. It runs beside state sync. */
 public final class FileRepair {
 
     private final ChunkFetcher checkpointFetcher;
     private final ChunkFetcher pageFetcher;
     private final CheckpointKeeper checkpoints;
     private final LostKeyPages keyPages;
+    private final PrunedOutcomes prunedOutcomes;
 
     public FileRepair(NodeIdentity identity, Host host, Disk disk, Archive archive, DamagedFiles damaged) {
 
@@ -22,6 +23,11 @@ public final class FileRepair {
         pageFetcher = new ChunkFetcher(identity, host);
         checkpoints = new CheckpointKeeper(identity.epoch(), host, disk, damaged, checkpointFetcher);
         keyPages = new LostKeyPages(identity.genesis(), archive, damaged, pageFetcher);
+        prunedOutcomes = new PrunedOutcomes(identity, host);
+    }
+
+    public PrunedOutcomes prunedOutcomes() {
+        return prunedOutcomes;
     }
 
     public LostKeyPages keyPages() {
@@ -35,11 +41,13 @@ public final class FileRepair {
     public void enter(NodeIdentity next) {
         checkpointFetcher.enter(next);
         pageFetcher.enter(next);
+        prunedOutcomes.enter(next);
         checkpoints.enter(next.epoch());
     }
 
     public void receive(NodeId sender, ExecutionMessage.ChunkAnswer chunk) {
         checkpointFetcher.receive(sender, chunk);
         pageFetcher.receive(sender, chunk);
+        prunedOutcomes.receive(sender, chunk);
     }
 }

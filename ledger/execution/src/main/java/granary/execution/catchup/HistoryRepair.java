@@ -150,10 +150,11 @@ public final class HistoryRepair {
         tickMillis = nowMillis;
         waitedMillis = Math.max(0, waitedMillis - keyPages.review() * MILLIS_PER_KEY_PAGE);
         long lastInGaps = Math.max(
-                archive.gap().heldFrom() - 1,
+                archive.lacksResults() ? archive.gap().heldFrom() - 1 : 0,
                 index.held().highestMissing(index.held().top()));
         long lastMissing = Math.max(lastInGaps, keyPages.lastHeight());
-        if (lastMissing == 0) {
+        // A node that has pruned cannot replay, so it waits for an archiver to do that.
+        if (lastMissing == 0 || archive.excusedHeight() > 0) {
             stop();
         } else if (replay != null && replay.hasPassed(lastMissing)) {
             // What is still missing lies below the replay's checkpoint, or is a page of keys that has yet to be filed.

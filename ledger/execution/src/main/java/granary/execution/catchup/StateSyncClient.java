@@ -183,6 +183,14 @@ public final class StateSyncClient {
         enter(new Idle());
     }
 
+    /** Ends the fetching of older history, which begins again with what is wanted at the next tick. */
+    public void stopBackfill() {
+        if (phase instanceof Refilling || phase instanceof FillingIndex) {
+            stop();
+        }
+        repair.stop();
+    }
+
     /** This method is called only while a ledger is running. */
     public void tick() {
         if (lagBlocks() <= limits.lagBlocks / 2) {
@@ -199,7 +207,7 @@ public final class StateSyncClient {
                 stop();
             }
             case Refilling() -> {
-                if (isFarBehind() || archive.gap().isClosed()) {
+                if (isFarBehind() || !archive.lacksResults()) {
                     stop();
                 }
             }
@@ -254,7 +262,7 @@ public final class StateSyncClient {
                     new ChunkQuery.Head(),
                     answer -> SnapshotDownload.Offer.check(identity.verifier(), answer),
                     survey.offers::add);
-        } else if (!archive.gap().isClosed() && (isNearTip() || listener.isAtTip()) && !listener.awaitsFiling()) {
+        } else if (archive.lacksResults() && (isNearTip() || listener.isAtTip()) && !listener.awaitsFiling()) {
             // A node that only just keeps pace may never come nearer, and it counts as faulty until the gap is filled.
             enter(new Refilling());
             refill(archive.historyOverGap());
@@ -308,7 +316,7 @@ public final class StateSyncClient {
             archive.hold(progress.gap().heldFrom(), trusted.size());
             repair.onStretchFilled(progress.records());
             if (archive.gap().heldFrom() == progress.gap().heldFrom()
-                    && !archive.gap().isClosed()
+                    && archive.lacksResults()
                     && !listener.awaitsFiling()) {
                 refill(progress.trusted());
             } else {

@@ -1,6 +1,7 @@
 package granary.execution.catchup;
 
 import granary.execution.archive.Archive;
+import granary.execution.archive.ArchiveGap;
 import granary.execution.archive.ArchiveReader;
 import granary.execution.archive.StoredBlocks;
 import granary.execution.archive.StoredKeyLogs;
@@ -165,6 +166,12 @@ public final class StateSyncServer {
             case ChunkQuery.Head() -> latest == null ? null : _ -> latest.encode();
             case ChunkQuery.Page page -> windBack(requester, page);
             case ChunkQuery.FilePart part -> archive.checkpointPart(part);
+            case ChunkQuery.Period period -> {
+                ArchiveGap gap = archive.gap();
+                yield holds(gap.heldFrom(), period.size()) && period.size() >= gap.heldFrom()
+                        ? reader -> PeriodPages.answer(reader.blocks(), gap, period)
+                        : null;
+            }
             case ChunkQuery.Entries entries -> index.isKept() ? index.slicesFor(entries) : null;
             case ChunkQuery.Uses uses ->
                 uses.size() <= archive.sizeOf(uses.log())

@@ -5,6 +5,7 @@ import granary.protocol.chain.Block;
 import granary.protocol.chain.BlockHeader;
 import granary.protocol.chain.ChainSegment;
 import granary.protocol.chain.VoteCertificate;
+import granary.protocol.codec.LayoutWriter;
 import granary.protocol.crypto.Hash;
 import granary.protocol.follow.serve.FinalBlocks;
 import granary.protocol.follow.serve.RecentBlocks;
@@ -26,7 +27,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An executor's durable copy of the chain: consecutive blocks up to its <b>top</b>, with at most one gap. Its <b>tip</b> is
+ * An executor's durable copy of the chain: consecutive blocks from above its <b>floor</b> up to its <b>top</b>, with at most one gap. Its <b>tip</b> is
  * the last block that it stands by, and may echo once that is synced. Changes gather until {@link #sync}, which goes
  * under the node's mark, so that an older copy of the disk is noticed.
  */
@@ -47,6 +48,7 @@ final class BlockLog implements ServedChain {
     private BlockHeader top;
     private BlockHeader tip;
     private long confirmedHeight;
+    private long floor;
     private LogGap gap;
     private Standing standing;
     private Writes unsynced = new Writes();
@@ -76,9 +78,10 @@ final class BlockLog implements ServedChain {
         top = state.tip();
         tip = state.tip();
         confirmedHeight = state.confirmedHeight();
+        floor = LogTable.floorOn(disk);
         gap = state.gap();
         standing = found.isEmpty() || marker.vouchesForDisk() ? state.standing() : Standing.LOST;
-        stored = new StoredLog(disk, gap, top.height());
+        stored = new StoredLog(disk, floor, gap, top.height());
         digests.put(top.height(), top.digest());
         if (LogTable.BLOCKS.firstHeightFrom(disk, top.height() + 1).isPresent()) {
             deleteAbove(top.height());
@@ -116,7 +119,7 @@ final class BlockLog implements ServedChain {
 
     @Override
     public FinalBlocks storedOn(Disk read) {
-        return new StoredLog(read, stored.gap(), stored.topHeight());
+        return new StoredLog(read, stored.floor(), stored.gap(), stored.topHeight());
     }
 
     StoredLog stored() {
@@ -161,7 +164,7 @@ final class BlockLog implements ServedChain {
 
     /** Whether the log's block of that height is known, and is confirmed. */
     boolean isConfirmed(long height) {
-        return height <= confirmedHeight && !gap.contains(height);
+        return height <= confirmedHeight && !isPruned(height) && !gap.contains(height);
     }
 
     /** Whether that height is in a closed volume, whose lost blocks are fetched again. */
@@ -187,7 +190,7 @@ final class BlockLog implements ServedChain {
         if (gap.contains(height)) {
             return height == gap.throughHeight() ? gap.digest() : null;
         }
-        Block block = stored.block(height);
+        Block block = isPruned(height) ? null : stored.block(height);
         return block == null ? null : block.digest();
     }
 
@@ -239,7 +242,7 @@ final class BlockLog implements ServedChain {
     /** Drops the blocks above the tip, which nobody has been promised. */
     void dropAboveTip() {
         confirmedHeight = Math.min(confirmedHeight, tip.height());
-        stored = new StoredLog(disk, stored.gap(), Math.min(tip.height(), stored.topHeight()));
+        stored = new StoredLog(disk, stored.floor(), stored.gap(), Math.min(tip.height(), stored.topHeight()));
         cutAt(tip);
     }
 
@@ -250,10 +253,11 @@ final class BlockLog implements ServedChain {
     void restartFrom(BlockHeader block) {
         LogGap written = stored.gap();
         long keptHeight = written.isClosed() ? Math.min(confirmedHeight, stored.topHeight()) : written.fromHeight() - 1;
+        keptHeight = Math.max(floor, gap.isClosed() ? keptHeight : Math.min(keptHeight, gap.fromHeight() - 1));
         gap = new LogGap(keptHeight + 1, block.height(), block.digest());
         confirmedHeight = keptHeight;
         tip = block;
-        stored = new StoredLog(disk, gap, block.height());
+        stored = new StoredLog(disk, floor, gap, block.height());
         cutAt(block);
     }
 
@@ -302,6 +306,37 @@ final class BlockLog implements ServedChain {
         changed = true;
     }
 
+    long floor() {
+        return floor;
+    }
+
+    boolean isPruned(long height) {
+        return height > 0 && height <= floor;
+    }
+
+    /** Gives up the blocks through that height, or makes a gap of those above it that were given up. It returns false if it cannot yet. */
+    boolean moveFloor(long height) {
+        if (gap.isSevered() || (height > floor && height >= Math.min(confirmedHeight, tip.height()))) {
+            return false;
+        }
+        if (!gap.isClosed()) {
+            long from = height < floor ? height + 1 : Math.max(gap.fromHeight(), height + 1);
+            gap = from > gap.throughHeight() ? LogGap.NONE : new LogGap(from, gap.throughHeight(), gap.digest());
+        } else if (height < floor) {
+            Block lowest = stored.block(floor + 1);
+            if (lowest == null) {
+                return false;
+            }
+            reopen(height + 1, lowest.header());
+        }
+        floor = height;
+        syncWith(
+                new Writes()
+                        .put(LogTable.FLOOR.key(), new LayoutWriter().i64(floor).toArray()),
+                () -> {});
+        return true;
+    }
+
     /** Syncs what has changed, if anything has. */
     void sync() {
         if (changed) {
@@ -313,7 +348,7 @@ final class BlockLog implements ServedChain {
     void syncWith(Writes record, Runnable durable) {
         unsynced.append(record);
         var state = new LogState(tip, Math.min(confirmedHeight, tip.height()), gap, standing);
-        var after = new StoredLog(disk, gap, top.height());
+        var after = new StoredLog(disk, floor, gap, top.height());
         int restartsBefore = restarts;
         Writes writes = unsynced.put(LogTable.STATE.key(), state.encode());
         unsynced = new Writes();

@@ -22,6 +22,16 @@ public final class ClosedLog implements ClosedChain.Owner {
                 LogTable.FINALIZATIONS.key()[0]);
     }
 
+    /** The height through which the log keeps no blocks. */
+    public long floor() {
+        return log.floor();
+    }
+
+    /** Returns whether the floor has moved there. Blocks that it uncovers are fetched again. */
+    public boolean moveFloor(long height) {
+        return log.moveFloor(height);
+    }
+
     public long missingBlocks() {
         return log.gap().blocks();
     }
@@ -33,9 +43,10 @@ public final class ClosedLog implements ClosedChain.Owner {
 
     @Override
     public boolean holds(ClosedChain.Span heights) {
-        return highestGap()
-                .filter(gap -> gap.first() <= heights.last() && gap.last() >= heights.first())
-                .isEmpty();
+        return heights.first() > log.floor()
+                && highestGap()
+                        .filter(gap -> gap.first() <= heights.last() && gap.last() >= heights.first())
+                        .isEmpty();
     }
 
     @Override

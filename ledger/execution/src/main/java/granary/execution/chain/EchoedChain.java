@@ -414,7 +414,8 @@ public final class EchoedChain {
     /** Leaving for a confirmed block breaks no promise, since no block that conflicts with it can be confirmed. */
     private void joinConfirmedBlock() {
         BlockHeader block = confirmedElsewhere;
-        if (block == null) {
+        if (block == null
+                || (log.isPruned(block.height()) && block.epoch() <= log.top().epoch())) {
             return;
         }
         Hash own = log.digest(block.height());

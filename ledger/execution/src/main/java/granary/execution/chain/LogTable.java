@@ -21,7 +21,9 @@ public enum LogTable {
     /** What the node has promised in its last recovery. */
     PROMISE(24),
     /** The members' stop behind that promise. */
-    STOP(25);
+    STOP(25),
+    /** The height through which the log keeps no blocks, if that is not zero. */
+    FLOOR(26);
 
     private final byte tag;
 
@@ -40,6 +42,11 @@ public enum LogTable {
     <T> @Nullable T get(Disk disk, long height, Function<LayoutReader, T> read) {
         byte[] stored = disk.get(key(height));
         return stored == null ? null : UnreadableDataException.decodeStored(stored, read);
+    }
+
+    public static long floorOn(Disk disk) {
+        byte[] stored = disk.get(FLOOR.key());
+        return stored == null ? 0 : UnreadableDataException.decodeStored(stored, LayoutReader::i64);
     }
 
     OptionalLong firstHeightFrom(Disk disk, long height) {

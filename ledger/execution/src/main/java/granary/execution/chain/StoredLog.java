@@ -8,9 +8,9 @@ import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** The blocks of the log that were on disk at one moment. A task may read them. */
-record StoredLog(Disk disk, LogGap gap, long topHeight) implements FinalBlocks {
+record StoredLog(Disk disk, long floor, LogGap gap, long topHeight) implements FinalBlocks {
     boolean holds(long height) {
-        return height > 0 && height <= topHeight && !gap.contains(height);
+        return height > floor && height <= topHeight && !gap.contains(height);
     }
 
     @Override

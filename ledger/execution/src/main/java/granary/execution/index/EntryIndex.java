@@ -1,7 +1,5 @@
 package granary.execution.index;
 
-import static java.util.Objects.requireNonNull;
-
 import granary.execution.archive.Archive;
 import granary.execution.archive.ArchiveGap;
 import granary.execution.archive.ArchiveReader;
@@ -26,6 +24,7 @@ import granary.protocol.state.BlockRecord;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -58,23 +57,67 @@ public final class EntryIndex {
     private final Host host;
     private final Disk disk;
     private final Archive archive;
+    private final IndexMode indexing;
+    private final int segmentBlocks;
     private final StepQueue steps = new StepQueue();
 
-    /** The account index, which is null if this executor is not an indexer. */
-    private final @Nullable AccountIndex accounts;
+    /** The account index, which is null while this executor is not an indexer. */
+    private @Nullable AccountIndex accounts;
+
+    /** Counts the times that the index has been dropped. Tasks read it. */
+    private final AtomicInteger drops = new AtomicInteger();
 
     private HeightRanges held = HeightRanges.NONE;
     private long queuedEntries;
+    private boolean isDropping;
 
     public EntryIndex(Host host, Disk disk, Archive archive, IndexMode indexing, int segmentBlocks) {
         this.host = host;
         this.disk = disk;
         this.archive = archive;
-        accounts = indexing == IndexMode.OFF ? null : new AccountIndex(disk, segmentBlocks, host.random());
-        if (accounts != null) {
+        this.indexing = indexing;
+        this.segmentBlocks = segmentBlocks;
+        if (archive.excusedHeight() == 0) {
+            resume();
+        }
+    }
+
+    /** Keeps the index from now on, if the operator wants one. It needs the results of all history. */
+    public void resume() {
+        if (isConfigured() && accounts == null && !isDropping) {
+            accounts = new AccountIndex(disk, segmentBlocks, host.random());
             held = HeightRanges.storedAt(disk, IndexTable.HELD);
             reloadBuffer(accounts);
         }
+    }
+
+    /** Deletes the index's rows from the database, and keeps none until it is resumed. Its files are the caller's to delete. */
+    public void drop() {
+        if (!isConfigured() || isDropping) {
+            return;
+        }
+        boolean wasKept = isKept();
+        drops.incrementAndGet();
+        accounts = null;
+        held = HeightRanges.NONE;
+        isDropping = true;
+        byte[] from = IndexTable.HELD.key();
+        byte[] until = {(byte) Writes.SHORT_LIVED};
+        disk.write(new Writes().deleteRange(from, until), () -> {
+            isDropping = false;
+            if (wasKept) {
+                disk.reclaim(from, until);
+            }
+        });
+    }
+
+    /** Whether the operator wants an index. An executor that prunes keeps none even so. */
+    public boolean isConfigured() {
+        return indexing != IndexMode.OFF;
+    }
+
+    public boolean isWholeThrough(long height) {
+        return held.missing() == 0 && held.top() >= height;
     }
 
     public boolean isKept() {
@@ -133,14 +176,21 @@ public final class EntryIndex {
     /** Writes the slices. Their blocks count as held only once {@link #hold} says so. */
     public void store(List<StoredSlice> slices, Runnable written) {
         var writes = new Writes();
-        slices.forEach(slice -> writes.append(slice.writes()));
+        if (isKept()) {
+            slices.forEach(slice -> writes.append(slice.writes()));
+        }
         disk.write(writes, written);
     }
 
     /** Marks blocks whose slices are all stored as held. The callback waits for any segment that they make due. */
     public void hold(List<BlockAccounts> blocks, Runnable then) {
-        AccountIndex buffer = requireNonNull(accounts);
+        AccountIndex buffer = accounts;
         steps.add(done -> {
+            if (buffer == null || !buffer.equals(accounts)) {
+                then.run();
+                done.run();
+                return;
+            }
             for (BlockAccounts block : blocks) {
                 if (!held.has(block.height())) {
                     held = held.with(block.height());
@@ -165,7 +215,7 @@ public final class EntryIndex {
 
     /** Returns a task that makes the answer for another indexer. */
     public Function<ArchiveReader, byte[]> slicesFor(ChunkQuery.Entries wanted) {
-        return reader -> unlessMalformed(() -> {
+        return unlessDropped(new byte[0], reader -> {
             var pages = new PageReader(reader.disk(), reader.blocks());
             var answer = new LayoutWriter();
             int bytes = 0;
@@ -180,39 +230,63 @@ public final class EntryIndex {
 
     /** Returns what a search of the buffered accounts may cost, in bytes read. */
     long bufferCostBytes() {
-        return requireNonNull(accounts).bufferedEntries() / BUFFERED_ENTRIES_PER_BYTE;
+        return accounts == null ? 0 : accounts.bufferedEntries() / BUFFERED_ENTRIES_PER_BYTE;
     }
 
     /** The member pays for what the search reads, and the given cost of its other work as well. */
     <T> void search(
-            ClientId client, SealedHead under, long costBytes, Function<IndexSearch, T> question, Consumer<T> done) {
+            ClientId client,
+            SealedHead under,
+            long costBytes,
+            Function<IndexSearch, Optional<T>> question,
+            Consumer<Optional<T>> done) {
+        if (accounts == null) {
+            host.clock().after(0, () -> done.accept(Optional.empty()));
+            return;
+        }
         ArchiveGap gap = archive.gap();
-        AccountIndex.View view = requireNonNull(accounts).view();
+        AccountIndex.View view = accounts.view();
         archive.queryFor(
                 client,
-                reader -> {
+                unlessDropped(Optional.empty(), reader -> {
                     reader.charge(costBytes);
-                    return unlessMalformed(
-                            () -> question.apply(new IndexSearch(reader.disk(), reader.blocks(), gap, under, view)));
-                },
+                    return question.apply(new IndexSearch(reader.disk(), reader.blocks(), gap, under, view));
+                }),
+                Optional.empty(),
                 done);
+    }
+
+    /** Whatever a task finds means nothing if the index is dropped before it ends. */
+    private <A, T> Function<A, T> unlessDropped(T otherwise, Function<A, T> task) {
+        int before = drops.get();
+        return argument -> {
+            try {
+                T found = unlessMalformed(() -> task.apply(argument));
+                return drops.get() == before ? found : otherwise;
+            } catch (UnreadableDataException e) {
+                if (drops.get() == before) {
+                    throw e;
+                }
+                return otherwise;
+            }
+        };
     }
 
     private void reloadBuffer(AccountIndex buffer) {
         long[] heights = buffer.unsegmented(held).toArray();
         var pages = new PageReader(disk, archive.blocks());
-        steps.add(done -> host.workers()
-                .run(
-                        () -> unlessMalformed(() -> Arrays.stream(heights)
-                                .mapToObj(height -> LostRowsException.unlessLost(() -> pages.accountsOf(height)))
-                                .toList()),
-                        blocks -> {
-                            for (int i = 0; i < heights.length; i++) {
-                                long height = heights[i];
-                                blocks.get(i).ifPresentOrElse(buffer::add, () -> lose(height, height));
-                            }
-                            done.run();
-                        }));
+        Function<long[], List<Optional<BlockAccounts>>> read = unlessDropped(
+                List.of(),
+                wanted -> Arrays.stream(wanted)
+                        .mapToObj(height -> LostRowsException.unlessLost(() -> pages.accountsOf(height)))
+                        .toList());
+        steps.add(done -> host.workers().run(() -> read.apply(heights), blocks -> {
+            for (int i = 0; i < blocks.size(); i++) {
+                long height = heights[i];
+                blocks.get(i).ifPresentOrElse(buffer::add, () -> lose(height, height));
+            }
+            done.run();
+        }));
     }
 
     private void flushIfFull(AccountIndex buffer, Runnable done) {
@@ -223,7 +297,7 @@ public final class EntryIndex {
         host.workers()
                 .run(
                         buffer.flush(),
-                        flush -> disk.write(flush.writes(), () -> {
+                        flush -> disk.write(buffer.equals(accounts) ? flush.writes() : new Writes(), () -> {
                             buffer.flushed(flush);
                             done.run();
                         }));

@@ -4,6 +4,7 @@ import granary.protocol.codec.MalformedException;
 import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.Pruning;
 import java.util.Locale;
 import java.util.stream.Stream;
 
@@ -22,12 +23,13 @@ public enum IndexMode {
 
     /**
      * Every executor of the smallest network keeps the index, so that one can be spared. In a larger network f + 1
-     * executors keep it, spread evenly.
+     * executors keep it, spread evenly. In a network that prunes, the archivers do.
      */
     public static IndexMode suggestedFor(NodeId node, Epoch epoch) {
-        return node.layer() == Layer.EXECUTION && (epoch.execution().faults() <= 1 || node.index() % 3 == 0)
-                ? KEEP
-                : OFF;
+        Pruning pruning = epoch.terms().pruning();
+        boolean keeps =
+                pruning.prunes() ? pruning.keepsAll(node) : epoch.execution().faults() <= 1 || node.index() % 3 == 0;
+        return node.layer() == Layer.EXECUTION && keeps ? KEEP : OFF;
     }
 
     @Override

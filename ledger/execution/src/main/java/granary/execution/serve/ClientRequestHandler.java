@@ -1,6 +1,7 @@
 package granary.execution.serve;
 
 import granary.execution.archive.Archive;
+import granary.execution.catchup.PrunedOutcomes;
 import granary.execution.ledger.ExecutedBlock;
 import granary.execution.ledger.history.SealedHead;
 import granary.protocol.genesis.ClientId;
@@ -19,6 +20,7 @@ public final class ClientRequestHandler {
     private final Clock clock;
     private final Network network;
     private final ReadView readView;
+    private final PrunedOutcomes pruned;
     private final WatchServer watches;
     private final ReadServer reads;
     private final BlockRecordServer blockRecords;
@@ -27,19 +29,27 @@ public final class ClientRequestHandler {
     private final ListServer lists;
 
     public ClientRequestHandler(
-            NodeIdentity identity, Host host, Archive archive, Archive.Restored restored, int recentBlocks) {
+            NodeIdentity identity,
+            Host host,
+            Archive archive,
+            PrunedOutcomes pruned,
+            Archive.Restored restored,
+            int recentBlocks) {
         this(
                 identity,
                 host,
                 archive,
+                pruned,
                 new ReadView(restored.ledger(), restored.checkpoint().finalization() != null, recentBlocks));
     }
 
-    private ClientRequestHandler(NodeIdentity identity, Host host, Archive archive, ReadView readView) {
+    private ClientRequestHandler(
+            NodeIdentity identity, Host host, Archive archive, PrunedOutcomes pruned, ReadView readView) {
+        this.pruned = pruned;
         clock = host.clock();
         network = host.network();
         this.readView = readView;
-        watches = new WatchServer(identity, host, archive, readView);
+        watches = new WatchServer(identity, host, archive, pruned, readView);
         blockRecords = new BlockRecordServer(host, readView);
         refusals = new RefusalServer(host, archive, readView);
         reads = new ReadServer(host, readView);
@@ -53,7 +63,7 @@ public final class ClientRequestHandler {
      */
     public ClientRequestHandler successor(NodeIdentity identity, Host host, Archive archive) {
         readView.setSealed(null);
-        return new ClientRequestHandler(identity, host, archive, readView);
+        return new ClientRequestHandler(identity, host, archive, pruned, readView);
     }
 
     public void setOpen(boolean open) {

@@ -19,7 +19,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 
 /**
- * The transactions that one client connection is watching. Each watch is in one of five sets, according to what it is
+ * The transactions that one client connection is watching. Each watch is in one of six sets, according to what it is
  * waiting for.
  *
  * <p>A new watch is {@code unsearched} if its id is older than the id window, and is otherwise {@code open}, unless it
@@ -30,6 +30,7 @@ import java.util.TreeSet;
  *   <li>{@code open} or {@code unsearched} to {@code absent}, when its window has closed and nothing used its id.
  *   <li>{@code open} or {@code unsearched} to both {@code displaced} and {@code due}, when its window has closed and
  *       another body used its id.
+ *   <li>{@code unsearched} to {@code pruned}, when this node no longer keeps its window. A search then answers or concludes it.
  *   <li>It leaves {@code due}, {@code absent} or {@code displaced} when the answer is sent, and any set when the
  *       connection ends or the member needs its place.
  * </ul>
@@ -43,6 +44,9 @@ final class ConnectionWatches {
 
     /** These ids are older than the id window, so they must be looked up on disk. */
     final NavigableSet<TransactionKey> unsearched = new TreeSet<>(TransactionKey.BY_CLOSING);
+
+    /** These ids' windows must be read from the peers. */
+    final NavigableSet<TransactionKey> pruned = new TreeSet<>(TransactionKey.BY_CLOSING);
 
     /** These windows closed with nothing run, and this node has yet to sign their absence. */
     final NavigableSet<TransactionKey> absent = new TreeSet<>(TransactionKey.BY_CLOSING);
@@ -64,13 +68,13 @@ final class ConnectionWatches {
     }
 
     int size() {
-        return open.size() + unsearched.size() + absent.size() + displaced.size() + due.size();
+        return open.size() + unsearched.size() + pruned.size() + absent.size() + displaced.size() + due.size();
     }
 
     /** Drops the oldest watch of the largest set. */
     void dropOldest(OpenWatches allOpen) {
-        NavigableSet<?> largest =
-                Collections.max(List.of(unsearched, absent, displaced, due), Comparator.comparingInt(Set::size));
+        NavigableSet<?> largest = Collections.max(
+                List.of(unsearched, pruned, absent, displaced, due), Comparator.comparingInt(Set::size));
         if (open.size() > largest.size()) {
             allOpen.leave(open.removeFirst(), this);
         } else {

@@ -178,13 +178,17 @@ final class KeyLogServer {
         int member = pending.client.member();
         long from = pending.request.from();
         reading.set(member);
-        archive.queryFor(pending.client, reader -> new StoredKeyLogs(reader.disk()).page(head, from), page -> {
-            reading.clear(member);
-            if (readView.isOpen()) {
-                send(pending, proof, page);
-            }
-            answerProven(member);
-        });
+        archive.queryFor(
+                pending.client,
+                reader -> new StoredKeyLogs(reader.disk()).page(head, from),
+                Optional.<KeyLogPage>empty(),
+                page -> {
+                    reading.clear(member);
+                    if (readView.isOpen()) {
+                        send(pending, proof, page);
+                    }
+                    answerProven(member);
+                });
     }
 
     private void send(Pending pending, RecordProof proof, Optional<KeyLogPage> page) {

@@ -7,6 +7,7 @@ import granary.protocol.evidence.store.EvidenceStore;
 import granary.protocol.genesis.ClientId;
 import granary.protocol.message.OperatorMessage;
 import granary.protocol.port.Host;
+import java.util.Optional;
 
 /** Serves this node's attestations and stored evidence to operators, even when the node has halted. */
 public final class OperatorRequestHandler {
@@ -30,12 +31,24 @@ public final class OperatorRequestHandler {
     public void roots(ClientId client, OperatorMessage.RootsRequest request) {
         if (host.network().hasRoom(client) && pagesOut.admits(client.member(), 1)) {
             pagesOut.charge(client.member(), 1);
-            archive.queryFor(
-                    client, reader -> reader.blocks().attestations(request.fromHeight(), ROOTS_PER_PAGE), page -> {
-                        pagesOut.charge(client.member(), -1);
-                        host.network().send(client, new OperatorMessage.Roots(request.request(), page));
-                    });
+            sendRoots(client, request);
         }
+    }
+
+    /** If the page is pruned while it is read, the next attempt starts higher. */
+    private void sendRoots(ClientId client, OperatorMessage.RootsRequest request) {
+        long from = Math.max(request.fromHeight(), archive.excusedHeight() + 1);
+        archive.queryFor(
+                client,
+                reader -> Optional.of(new OperatorMessage.Roots(
+                        request.request(), reader.blocks().attestations(from, ROOTS_PER_PAGE))),
+                Optional.<OperatorMessage.Roots>empty(),
+                page -> page.ifPresentOrElse(
+                        roots -> {
+                            pagesOut.charge(client.member(), -1);
+                            host.network().send(client, roots);
+                        },
+                        () -> sendRoots(client, request)));
     }
 
     public void evidence(ClientId client, OperatorMessage.EvidenceRequest request) {

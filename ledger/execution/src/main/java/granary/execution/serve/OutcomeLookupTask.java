@@ -58,7 +58,13 @@ record OutcomeLookupTask(
             List<Found> found,
             List<ClientMessage> answers,
             List<TransactionKey> unsearched,
-            List<ResultLocation> unproven) {}
+            List<TransactionKey> inGap,
+            List<ResultLocation> unproven) {
+        static Done nothing() {
+            return new Done(
+                    new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+        }
+    }
 
     static OutcomeLookupTask takeFrom(ConnectionWatches watcher, ReadView readView, SealedHead sealed, ArchiveGap gap) {
         long lastOnDiskOnly = Math.min(sealed.height(), readView.firstRecentHeight() - 1);
@@ -77,18 +83,20 @@ record OutcomeLookupTask(
     }
 
     Done run(NodeIdentity identity, ArchiveReader reader, IdIndex index) {
-        var done = new Done(new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+        Done done = Done.nothing();
         for (TransactionKey key : unsearched) {
             if (reader.costBytes() < ENOUGH_BYTES) {
                 index.statusOf(reader, key, gap, ranHeight)
-                        .ifPresent(idStatus -> done.found.add(new Found(key, idStatus)));
+                        .ifPresentOrElse(
+                                idStatus -> done.found.add(new Found(key, idStatus)), () -> done.inGap.add(key));
             } else {
                 done.unsearched.add(key);
             }
         }
         long enoughBytes = reader.costBytes() + ENOUGH_BYTES;
         var proven = new ArrayList<ClientMessage.BlockResults>();
-        unproven.forEach((height, positions) -> {
+        // A result that has been pruned since it was found is left to the client's next request.
+        unproven.tailMap(gap.heldFrom()).forEach((height, positions) -> {
             if (reader.costBytes() < enoughBytes) {
                 proven.add(prove(reader, height, positions));
             } else {

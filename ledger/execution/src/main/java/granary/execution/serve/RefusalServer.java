@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * Lists the refusals among the archive's results, for a payer whose journal may have forgotten its own. A request that
@@ -60,14 +61,18 @@ final class RefusalServer {
             }
             latest.addLast(request);
             pagesOut.charge(client.member(), 1);
-            archive.queryFor(client, reader -> scan(reader.blocks(), query, last), page -> {
-                pagesOut.charge(client.member(), -1);
-                if (host.network().hasRoom(client)) {
-                    host.network().send(client, new Refusals(request.request(), page));
-                } else {
-                    latest.remove(request);
-                }
-            });
+            archive.queryFor(
+                    client,
+                    reader -> Optional.of(scan(reader.blocks(), query, last)),
+                    Optional.<RefusalPage>empty(),
+                    page -> {
+                        pagesOut.charge(client.member(), -1);
+                        if (page.isPresent() && host.network().hasRoom(client)) {
+                            host.network().send(client, new Refusals(request.request(), page.get()));
+                        } else {
+                            latest.remove(request);
+                        }
+                    });
         }
     }
 

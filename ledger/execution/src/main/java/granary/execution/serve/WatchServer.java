@@ -1,6 +1,7 @@
 package granary.execution.serve;
 
 import granary.execution.archive.Archive;
+import granary.execution.catchup.PrunedOutcomes;
 import granary.execution.ledger.ExecutedBlock;
 import granary.execution.ledger.dedup.IdStatus;
 import granary.execution.ledger.dedup.IdWindow;
@@ -34,6 +35,7 @@ final class WatchServer {
     private final Host host;
     private final Archive archive;
     private final ReadView readView;
+    private final PrunedWatches pruned;
     private final int watchesPerMember;
     private final MemoryQuota quota;
     private final SharedRate rate;
@@ -46,11 +48,12 @@ final class WatchServer {
     /** A member has one lookup task running at a time, however many connections it opens. */
     private final BitSet membersWithLookups = new BitSet();
 
-    WatchServer(NodeIdentity identity, Host host, Archive archive, ReadView readView) {
+    WatchServer(NodeIdentity identity, Host host, Archive archive, PrunedOutcomes outcomes, ReadView readView) {
         this.identity = identity;
         this.host = host;
         this.archive = archive;
         this.readView = readView;
+        pruned = new PrunedWatches(host.network(), outcomes, this::isServed);
         watchesPerMember = identity.epoch().capacity().scaled(WATCHES_PER_MEMBER);
         quota = new MemoryQuota(watchesPerMember, 8L * watchesPerMember, 16L * watchesPerMember);
         rate = new SharedRate(host.clock(), identity.epoch().capacity().scaled(KEYS_PER_SECOND), watchesPerMember);
@@ -171,6 +174,7 @@ final class WatchServer {
         if (sealed != null && readView.isOpen() && (owesSeal || watcher.size() > watcher.open.size())) {
             sendRecent(watcher, sealed, owesSeal);
             startLookup(watcher, sealed);
+            pruned.startSearch(watcher, sealed);
         }
         charge(watcher);
     }
@@ -210,8 +214,16 @@ final class WatchServer {
             archive.queryFor(
                     watcher.client,
                     reader -> lookup.run(identity, reader, archive.index()),
+                    OutcomeLookupTask.Done.nothing(),
                     done -> onLookupDone(watcher, done));
         }
+    }
+
+    /** A search may outlast this server's epoch, whose seals then count no more. */
+    private boolean isServed(ConnectionWatches watcher) {
+        return readView.isOpen()
+                && watcher.equals(watchers.get(watcher.client))
+                && host.membership().epoch().number() == identity.epoch().number();
     }
 
     private void onLookupDone(ConnectionWatches watcher, OutcomeLookupTask.Done done) {
@@ -219,6 +231,9 @@ final class WatchServer {
         membersWithLookups.clear(client.member());
         if (readView.isOpen() && watchers.containsKey(client)) {
             watcher.unsearched.addAll(done.unsearched());
+            if (archive.excusedHeight() > 0) {
+                watcher.pruned.addAll(done.inGap());
+            }
             done.unproven().forEach(place -> watcher.due.add(place.pack()));
             done.found().forEach(found -> watcher.conclude(found.key(), found.idStatus()));
             done.answers().forEach(answer -> host.network().send(client, answer));

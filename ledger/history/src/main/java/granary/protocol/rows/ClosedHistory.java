@@ -125,6 +125,10 @@ public final class ClosedHistory {
         return floorOver(new Name(kind, 0));
     }
 
+    public boolean listsFileBelow(String kind, long number) {
+        return !FileCatalogue.FILED.between(disk, kind, 0, number, 1).isEmpty();
+    }
+
     public boolean hasFloors() {
         return !disk.floors().isEmpty();
     }

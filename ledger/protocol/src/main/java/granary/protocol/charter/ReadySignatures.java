@@ -7,6 +7,7 @@ import granary.protocol.crypto.CommitteeSignatures;
 import granary.protocol.crypto.Signature;
 import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.Pruning;
 import granary.protocol.genesis.Terms;
 import java.util.List;
 import java.util.Map;
@@ -37,9 +38,16 @@ public record ReadySignatures(CommitteeSignatures ordering, CommitteeSignatures 
                 CommitteeSignatures.read(in), CommitteeSignatures.read(in), CommitteeSignatures.read(in));
     }
 
-    /** The nodes of which the terms ask something new: the newcomers, or all if the version rises. */
+    /** The nodes of which the terms ask something new: the newcomers and the new archivers, or all if the version rises. */
     public static List<NodeId> indispensable(Terms present, Terms next) {
-        return next.version() == present.version() ? next.newcomersSince(present) : next.seated();
+        List<NodeId> newcomers = next.newcomersSince(present);
+        Pruning before = present.pruning();
+        Pruning after = next.pruning();
+        return next.seated().stream()
+                .filter(node -> next.version() != present.version()
+                        || newcomers.contains(node)
+                        || (node.layer() == Layer.EXECUTION && after.keepsAll(node) && !before.keepsAll(node)))
+                .toList();
     }
 
     public CommitteeSignatures in(Layer layer) {

@@ -25,6 +25,7 @@ public sealed interface ChunkQuery extends Encodable {
             case 9 -> new Entries(in.i64(), in.i64(), in.i32());
             case 12 -> new Uses(RecordKey.OfKeyLog.read(in), in.i64());
             case 13 -> new FilePart(in.i64(), in.i32());
+            case 14 -> new Period(in.i64(), in.i64());
             default -> throw new MalformedException("unknown kind of chunk");
         };
     }
@@ -95,6 +96,21 @@ public sealed interface ChunkQuery extends Encodable {
         @Override
         public void write(LayoutWriter out) {
             out.u8(9).i64(first).i64(last).i32(slice);
+        }
+    }
+
+    /**
+     * Asks for consecutive records, each as a {@code ProvenBlock} in the history of that size. They start with the last block before
+     * that time, or with block 1.
+     */
+    record Period(long fromMillis, long size) implements ChunkQuery {
+        public Period {
+            MalformedException.require(size > 0, "no such history");
+        }
+
+        @Override
+        public void write(LayoutWriter out) {
+            out.u8(14).i64(fromMillis).i64(size);
         }
     }
 

@@ -95,6 +95,20 @@ public sealed interface ExecutionMessage extends Message {
     /** Withdraws a {@link ChunkRequest}. Whatever has not been sent of its answer never will be. */
     record ChunkCancel(long request) implements ExecutionMessage {}
 
+    /**
+     * A verified archiver tells the executors that may prune what it has filed and read back.
+     *
+     * @param volumes how many volumes, from the first on. All of them are older than the charter's time to keep
+     * @param indexed whether it also has the entries of all history
+     */
+    record Archived(long volumes, boolean indexed) implements ExecutionMessage {
+        public static final Archived NOTHING = new Archived(0, false);
+
+        public Archived {
+            MalformedException.require(volumes >= 0, "an archiver holds fewer than no volumes");
+        }
+    }
+
     /** Tells the orderers the height that the sender has applied, for backpressure. */
     record Progress(long height) implements ExecutionMessage {}
 

@@ -80,7 +80,7 @@ public record Direction(End from, End to) {
 
     private boolean carriesExecution(Envelope envelope) {
         return switch (envelope.getExecution().getKindCase()) {
-            case CHUNK_REQUEST, CHUNK, CHUNK_BUSY, CHUNK_CANCEL -> is(End.EXECUTOR, End.EXECUTOR);
+            case CHUNK_REQUEST, CHUNK, CHUNK_BUSY, CHUNK_CANCEL, ARCHIVED -> is(End.EXECUTOR, End.EXECUTOR);
             case ECHOED, ATTESTED, ATTESTATION_REQUEST, PROGRESS, VOIDED, KIND_NOT_SET -> true;
         };
     }

@@ -7,6 +7,7 @@ import granary.protocol.certificate.SignedHeader;
 import granary.protocol.chain.BlockHeader;
 import granary.protocol.message.ChunkQuery;
 import granary.protocol.message.ExecutionMessage;
+import granary.protocol.message.ExecutionMessage.Archived;
 import granary.protocol.message.ExecutionMessage.AttestationRequest;
 import granary.protocol.message.ExecutionMessage.Attested;
 import granary.protocol.message.ExecutionMessage.Chunk;
@@ -28,6 +29,9 @@ final class ExecutionWire {
         return switch (message) {
             case Attested(var attestation) -> out.setAttested(pack(attestation));
             case Echoed(var block) -> out.setEchoed(pack(block));
+            case Archived(var volumes, var indexed) ->
+                out.setArchived(
+                        Execution.Archived.newBuilder().setVolumes(volumes).setIndexed(indexed));
             case Progress(var height) -> out.setProgress(height);
             case Voided(var batch) -> out.setVoided(pack(batch));
             case AttestationRequest(var height) -> out.setAttestationRequest(height);
@@ -51,6 +55,8 @@ final class ExecutionWire {
         return switch (in.getKindCase()) {
             case ATTESTED -> new Attested(unpack(in.getAttested(), Attestation::readSigned));
             case ECHOED -> new Echoed(unpack(in.getEchoed(), BlockHeader::read));
+            case ARCHIVED ->
+                new Archived(in.getArchived().getVolumes(), in.getArchived().getIndexed());
             case PROGRESS -> new Progress(in.getProgress());
             case VOIDED -> new Voided(unpack(in.getVoided(), SignedHeader::read));
             case ATTESTATION_REQUEST -> new AttestationRequest(in.getAttestationRequest());

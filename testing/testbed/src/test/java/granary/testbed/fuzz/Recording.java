@@ -197,6 +197,7 @@ final class Recording implements Observer {
                         new VoteCertificate(notarize, ledger.world().keys().quorum(Layer.ORDERING, notarize))),
                 new ExecutionMessage.ChunkBusy(1, 10),
                 new ExecutionMessage.ChunkCancel(1),
+                new ExecutionMessage.Archived(1, true),
                 new ClientMessage.Displaced(ledger.execution()
                         .getFirst()
                         .identity()
@@ -219,6 +220,7 @@ final class Recording implements Observer {
                         new ChunkQuery.Results(1, 3),
                         new ChunkQuery.Entries(1, 3, 0),
                         new ChunkQuery.FilePart(1, 0),
+                        new ChunkQuery.Period(0, 1),
                         new ChunkQuery.Uses(new RecordKey.OfKeyLog(0, KeyLog.REQUESTS), 1))
                 .forEach(query -> messages.add(new ExecutionMessage.ChunkRequest(1, query)));
     }

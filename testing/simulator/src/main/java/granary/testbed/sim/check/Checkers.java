@@ -65,6 +65,7 @@ public final class Checkers {
                         forks,
                         new HonestWords(),
                         new NoDataToOrderers(),
+                        new ArchivedHistory(world),
                         new TruthfulReadiness(world, chain, pieces),
                         new TruthfulCompletion(chain, ordered, pieces))
                 .forEach(world::observe);

@@ -3,16 +3,21 @@ package granary.testbed.sim.chaos;
 import granary.protocol.genesis.Capacity;
 import granary.protocol.genesis.Committee;
 import granary.protocol.genesis.Epoch;
+import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.ProtocolVersions;
+import granary.protocol.genesis.Pruning;
 import granary.protocol.genesis.RecordLimits;
 import granary.protocol.genesis.Role;
+import granary.protocol.genesis.Terms;
 import granary.testbed.sim.SimAmendment;
 import granary.testbed.sim.SimDisk;
 import granary.testbed.sim.SimNode;
 import granary.testbed.sim.SimWorld;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -25,13 +30,15 @@ final class ChaosAmendments {
 
     private final ChaosContext chaos;
     private final SimWorld world;
+    private final boolean prunes;
     private final RandomGenerator random;
     private final List<SimNode> leavers = new ArrayList<>();
     private @Nullable SimAmendment pending;
     private int due;
     private final Optional<ChaosMembers> members;
 
-    ChaosAmendments(ChaosContext chaos, RandomGenerator random, boolean changesMembers) {
+    ChaosAmendments(ChaosContext chaos, RandomGenerator random, boolean changesMembers, boolean prunes) {
+        this.prunes = prunes;
         members = changesMembers ? Optional.of(new ChaosMembers(chaos, random)) : Optional.empty();
         this.chaos = chaos;
         this.random = random;
@@ -121,9 +128,32 @@ final class ChaosAmendments {
                             && !(shrinks && seat.layer() == resized.layer()))
                     .forEach(draft::expel);
         }
+        if (prunes) {
+            long choice = random.nextLong();
+            draft.change(terms -> terms.withPruning(drawPruning(terms, new SplittableRandom(choice))));
+        }
         return random.nextInt(3) == 0
                 ? draft.change(terms -> terms.withCapacity(drawCapacity(terms.capacity())))
                 : draft;
+    }
+
+    /** Any honest executors may become the archivers. A new one must sign for the charter, which a liar need not do. */
+    private Pruning drawPruning(Terms next, RandomGenerator choice) {
+        List<NodeId> liars = world.nodes().stream()
+                .filter(node -> !node.isHonest())
+                .map(SimNode::id)
+                .toList();
+        var seats = new ArrayList<>(next.execution().seated());
+        seats.removeIf(
+                seat -> liars.contains(seat) && !world.epoch().terms().pruning().keepsAll(seat));
+        Collections.shuffle(seats, choice);
+        return new Pruning(
+                seats.stream()
+                        .limit(next.execution().faults() + 1L + choice.nextInt(2))
+                        .map(NodeId::index)
+                        .sorted()
+                        .toList(),
+                choice.nextInt(3));
     }
 
     private Capacity drawCapacity(Capacity old) {

@@ -5,8 +5,10 @@ import granary.execution.ExecutionTuning;
 import granary.execution.archive.Checkpointer;
 import granary.execution.catchup.StateSyncClient;
 import granary.execution.index.IndexMode;
+import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.ProtocolVersions;
+import granary.protocol.genesis.Pruning;
 import granary.protocol.genesis.RecordLimits;
 import granary.protocol.genesis.Volumes;
 import granary.protocol.register.LeafRange;
@@ -68,6 +70,9 @@ public final class ChaosRun {
     /** From this seed on, one in ten starts with version 2 of the protocol, and its first amendment activates version 3. */
     static final long FIRST_SEED_WITH_ACTIVATIONS = 40_000;
 
+    /** From this seed on, half of the runs with short volumes prune, and are old enough for that when their storm begins. */
+    static final long FIRST_SEED_WITH_PRUNING = 50_000_000;
+
     /** The last takes a snapshot at the least excuse. */
     private static final List<ExecutionTuning> TUNINGS = List.of(
             ExecutionTuning.STANDARD,
@@ -123,7 +128,8 @@ public final class ChaosRun {
         size = sizes.draw(random);
         ledger = new Simulation(
                 worldSeed,
-                withVolumes(genesis(size, seed), seed, business).atVersion(firstVersion(seed, business)),
+                withPruning(
+                        withVolumes(genesis(size, seed), seed, business).atVersion(firstVersion(seed, business)), seed),
                 TUNINGS.get(random.nextInt(TUNINGS.size())));
         world = ledger.world();
         world.allowWaitsOf(RECOVERY_MILLIS);
@@ -145,7 +151,8 @@ public final class ChaosRun {
                 business == WorkloadKind.EVERYTHING && seed >= FIRST_SEED_WITH_RETRIES_IN_THE_STORM && seed % 3 == 0;
         hasCrowds = business == WorkloadKind.EVERYTHING && seed >= FIRST_SEED_WITH_CROWDS && seed % 7 < 3;
         amending = business == WorkloadKind.EVERYTHING && seed >= FIRST_SEED_WITH_AMENDMENTS && seed % 2 == 1
-                ? Optional.of(new ChaosAmendments(chaos, random.split(), seed >= FIRST_SEED_WITH_NEW_MEMBERS))
+                ? Optional.of(new ChaosAmendments(
+                        chaos, random.split(), seed >= FIRST_SEED_WITH_NEW_MEMBERS, prunes(world.genesis(), seed)))
                 : Optional.empty();
     }
 
@@ -202,6 +209,9 @@ public final class ChaosRun {
         claiming.ifPresent(payers -> payers.start(100 << random.nextInt(2)));
         if (claiming.isPresent() && seed >= FIRST_SEED_WITH_RETURNS) {
             new ReturnWorkload(ledger, workload).start(200);
+        }
+        if (prunes(world.genesis(), seed)) {
+            world.runFor(2 * world.genesis().timing().idWindowMillis());
         }
         var faults = new ArrayList<>(chaos.someOf(List.of(ChaosFault.values()), random.nextInt(2, 11)));
         if (random.nextInt(3) == 0) {
@@ -356,6 +366,18 @@ public final class ChaosRun {
                 || (seed >= FIRST_SEED_WITH_NEW_MEMBERS && seed < FIRST_SEED_WITH_NEW_MEMBERS + 100);
         boolean areShort = business == WorkloadKind.EVERYTHING && !isFixed && seed % 5 < 3;
         return areShort ? keys.withVolumeBlocks(4 + Math.floorMod(seed, 29)) : keys;
+    }
+
+    /** There are as few archivers as can be, or one more. A ledger of version 2 begins to prune by its first amendment. */
+    private static TestGenesis withPruning(TestGenesis keys, long seed) {
+        return prunes(keys.genesis(), seed) && keys.genesis().version() >= ProtocolVersions.THIRD
+                ? keys.with(Pruning.withFirst(
+                        keys.genesis().execution().faults() + 1 + (int) (seed / 20 % 2), (int) (seed % 3)))
+                : keys;
+    }
+
+    private static boolean prunes(Genesis genesis, long seed) {
+        return seed >= FIRST_SEED_WITH_PRUNING && !genesis.volumes().equals(Volumes.STANDARD) && seed / 10 % 2 == 0;
     }
 
     /** In one run of four the members have so little room that they run out of it, and ended holds are forgotten. */
