@@ -30,10 +30,10 @@ final class Addends {
     }
 
     /** Each lane gets entry {@code choice / 2}, negated if its choice is odd. Signs are random, so nothing branches on one. */
-    void load(double[] table, int[] choices) {
+    void load(double[] table, int[] choices, int first) {
         for (int lane = 0; lane < LANES; lane++) {
-            int start = (choices[lane] >> 1) * WORDS;
-            int negated = choices[lane] & 1;
+            int start = (choices[first + lane] >> 1) * WORDS;
+            int negated = choices[first + lane] & 1;
             VectorLane.load(halfSum, lane, table, start + negated * LIMBS, 1);
             VectorLane.load(halfDifference, lane, table, start + LIMBS - negated * LIMBS, 1);
             VectorLane.load(minusDxy, lane, table, start + 2 * LIMBS, 1 - 2 * negated);

@@ -1,5 +1,7 @@
 package granary.protocol.curve;
 
+import static granary.protocol.curve.Field.LANES;
+
 import java.util.Arrays;
 
 /**
@@ -9,13 +11,17 @@ import java.util.Arrays;
 final class PippengerBuckets {
     static final int MAX_WIDTH = 8;
 
+    /** The {@linkplain Addends#load choices} of all the lanes, a step after a step. These buckets fill one lane. */
     private final int[] choices;
+
+    private final int lane;
 
     /** For each size, how many digits are at least that large. */
     private final int[] ends = new int[largestDigit(MAX_WIDTH) + 1];
 
-    PippengerBuckets(int capacity) {
-        choices = new int[capacity];
+    PippengerBuckets(int[] choices, int lane) {
+        this.choices = choices;
+        this.lane = lane;
     }
 
     static int largestDigit(int width) {
@@ -35,7 +41,7 @@ final class PippengerBuckets {
             start += members;
         }
         for (int term = from; term < until; term++) {
-            choices[ends[Math.abs(digits[term])]++] = 2 * term + (digits[term] >>> 31);
+            choices[ends[Math.abs(digits[term])]++ * LANES + lane] = 2 * term + (digits[term] >>> 31);
         }
     }
 
@@ -43,8 +49,10 @@ final class PippengerBuckets {
         return ends[size];
     }
 
-    /** The {@linkplain Addends#load choice} at this place in the order. */
-    int choice(int place) {
-        return place < ends[1] ? choices[place] : SumTerms.NOTHING;
+    /** Has the lane add nothing from the end of its terms up to that step. */
+    void idleUntil(int steps) {
+        for (int step = ends[1]; step < steps; step++) {
+            choices[step * LANES + lane] = SumTerms.NOTHING;
+        }
     }
 }

@@ -21,7 +21,8 @@ final class WeightedSum {
     private final int[] digits;
     private final PippengerBuckets[] buckets = new PippengerBuckets[LANES];
     private final int[] nextSnapshot = new int[LANES];
-    private final int[] choices = new int[LANES];
+    private final int[] dueSteps = new int[LANES];
+    private final int[] choices;
     private final double[] snapshots = new double[PippengerBuckets.largestDigit(MAX_WIDTH) * LANES * Points.WORDS];
     private final double[] shares = new double[(2 * Weight.HALF_BITS / MIN_WIDTH + LANES) * Points.WORDS];
     private final Points running = new Points();
@@ -31,8 +32,9 @@ final class WeightedSum {
     WeightedSum(SumTerms terms, int capacity) {
         this.terms = terms;
         digits = new int[capacity];
+        choices = new int[capacity * LANES];
         for (int lane = 0; lane < LANES; lane++) {
-            buckets[lane] = new PippengerBuckets(capacity);
+            buckets[lane] = new PippengerBuckets(choices, lane);
         }
     }
 
@@ -79,24 +81,33 @@ final class WeightedSum {
             weights.digits(firstWindow + lane, width, digits);
             buckets[lane].sort(digits, weights.firstIn(firstWindow + lane, width), weights.count(), width);
             nextSnapshot[lane] = PippengerBuckets.largestDigit(width);
+            dueSteps[lane] = buckets[lane].atLeast(nextSnapshot[lane]);
             steps = Math.max(steps, buckets[lane].atLeast(1));
         }
+        for (PippengerBuckets ofLane : buckets) {
+            ofLane.idleUntil(steps);
+        }
         running.clear();
+        int due = 0;
         for (int step = 0; step < steps; step++) {
-            prepare(step);
+            due = step == due ? saveSnapshotsAt(step) : due;
+            addends.load(terms.table(), choices, step * LANES);
             running.add(addends);
         }
-        prepare(steps);
+        saveSnapshotsAt(steps);
     }
 
-    private void prepare(int step) {
+    /** Returns the next step at which a lane has a snapshot to take. */
+    private int saveSnapshotsAt(int step) {
+        int next = Integer.MAX_VALUE;
         for (int lane = 0; lane < LANES; lane++) {
-            while (nextSnapshot[lane] > 0 && buckets[lane].atLeast(nextSnapshot[lane]) == step) {
+            while (dueSteps[lane] == step) {
                 running.save(lane, snapshots, --nextSnapshot[lane] * LANES + lane);
+                dueSteps[lane] = nextSnapshot[lane] == 0 ? Integer.MAX_VALUE : buckets[lane].atLeast(nextSnapshot[lane]);
             }
-            choices[lane] = buckets[lane].choice(step);
+            next = Math.min(next, dueSteps[lane]);
         }
-        addends.load(terms.table(), choices);
+        return next;
     }
 
     private void addSnapshots(int firstWindow, int width) {

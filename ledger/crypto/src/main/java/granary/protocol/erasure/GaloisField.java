@@ -5,12 +5,12 @@ final class GaloisField {
     static final int SIZE = 256;
 
     private static final int POLYNOMIAL = 0x11d;
-    private static final int GROUP_ORDER = SIZE - 1;
+    static final int GROUP_ORDER = SIZE - 1;
     private static final long TOP_BITS = 0x8080808080808080L;
     private static final long REDUCTIONS = 0x1d1d1d1d1d1d1d1dL;
 
-    /** The powers of x, listed twice, so that a sum of two logarithms needs no remainder. */
-    private static final int[] POWERS = new int[2 * GROUP_ORDER];
+    /** The powers of x, listed three times, so that a sum of three logarithms needs no remainder. */
+    private static final int[] POWERS = new int[3 * GROUP_ORDER];
 
     private static final int[] LOGARITHMS = new int[SIZE];
 
@@ -19,6 +19,7 @@ final class GaloisField {
         for (int exponent = 0; exponent < GROUP_ORDER; exponent++) {
             POWERS[exponent] = power;
             POWERS[exponent + GROUP_ORDER] = power;
+            POWERS[exponent + 2 * GROUP_ORDER] = power;
             LOGARITHMS[power] = exponent;
             power <<= 1;
             if (power >= SIZE) {
@@ -29,15 +30,13 @@ final class GaloisField {
 
     private GaloisField() {}
 
-    static int multiply(int left, int right) {
-        return left == 0 || right == 0 ? 0 : POWERS[LOGARITHMS[left] + LOGARITHMS[right]];
+    static int power(int exponent) {
+        return POWERS[exponent];
     }
 
-    static int inverse(int element) {
-        if (element == 0) {
-            throw new ArithmeticException("zero has no inverse");
-        }
-        return POWERS[GROUP_ORDER - LOGARITHMS[element]];
+    /** Zero has no logarithm, and gets that of one, which leaves it out of a product. */
+    static int logarithm(int element) {
+        return LOGARITHMS[element];
     }
 
     /** Multiplies each of a word's eight bytes by x. It has no branch or lookup, so loops over it vectorise. */

@@ -17,6 +17,7 @@ public final class ReedSolomon {
     private final int dataPieces;
     private final int totalPieces;
     private final int[] dataIndexes;
+    private final int[] dataProducts;
     private final Deque<long[][][]> spareSums = new ConcurrentLinkedDeque<>();
     private final CodingMatrix parity;
 
@@ -27,6 +28,7 @@ public final class ReedSolomon {
         this.dataPieces = dataPieces;
         this.totalPieces = totalPieces;
         dataIndexes = IntStream.range(0, dataPieces).toArray();
+        dataProducts = IntStream.range(0, totalPieces).map(index -> product(index, dataIndexes)).toArray();
         parity = matrixFor(IntStream.range(dataPieces, totalPieces).toArray(), dataIndexes);
     }
 
@@ -123,30 +125,31 @@ public final class ReedSolomon {
      * pieces' indexes)} for one polynomial {@code f}, which any {@code dataPieces} pieces determine.
      */
     private CodingMatrix matrixFor(int[] wanted, int[] held) {
+        // Everything is a product, so the work is done on logarithms.
         int[] columnScales = new int[held.length];
-        Arrays.setAll(columnScales, column -> GaloisField.inverse(scale(held[column], held)));
+        for (int column = 0; column < held.length; column++) {
+            columnScales[column] = GaloisField.GROUP_ORDER - scale(held[column], held);
+        }
         int[][] rows = new int[wanted.length][held.length];
         for (int row = 0; row < wanted.length; row++) {
-            int rowScale = scale(wanted[row], held);
+            int rowScale = GaloisField.GROUP_ORDER + scale(wanted[row], held);
             for (int column = 0; column < held.length; column++) {
-                rows[row][column] = GaloisField.multiply(
-                        GaloisField.multiply(rowScale, columnScales[column]),
-                        GaloisField.inverse(wanted[row] ^ held[column]));
+                rows[row][column] = GaloisField.power(rowScale + columnScales[column] - GaloisField.logarithm(wanted[row] ^ held[column]));
             }
         }
         return new CodingMatrix(rows, dataPieces, spareSums);
     }
 
     private int scale(int index, int[] held) {
-        return GaloisField.multiply(product(index, held), GaloisField.inverse(product(index, dataIndexes)));
+        return Math.floorMod(product(index, held) - dataProducts[index], GaloisField.GROUP_ORDER);
     }
 
-    /** Multiplies the index's differences from all the others. */
+    /** Returns the logarithm of the product of the index's differences from all the others. */
     private static int product(int index, int[] others) {
-        int product = 1;
+        int sum = 0;
         for (int other : others) {
-            product = other == index ? product : GaloisField.multiply(product, index ^ other);
+            sum += GaloisField.logarithm(index ^ other);
         }
-        return product;
+        return sum;
     }
 }

@@ -71,7 +71,8 @@ public final class JvmOptions {
             "granary/protocol/curve/Scalar.*",
             "granary/protocol/curve/PippengerBuckets.*",
             "granary/protocol/curve/Weights.digits",
-            "granary/protocol/curve/WeightedSum.prepare",
+            "granary/protocol/curve/Addends.load",
+            "granary/protocol/curve/WeightedSum.saveSnapshotsAt",
             "granary/protocol/erasure/*.*");
 
     private static final List<String> EARLY_COMPILER_FLAGS = List.of(
