@@ -126,6 +126,7 @@ final class ExecutorParts {
         nodes = new NodeRouter(
                 host,
                 epoch.timing(),
+                verifier.scheme(),
                 chain,
                 supply,
                 attestor,

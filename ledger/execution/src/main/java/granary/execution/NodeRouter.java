@@ -7,6 +7,7 @@ import granary.execution.catchup.StateSyncClient;
 import granary.execution.chain.EchoedChain;
 import granary.execution.prune.ArchiverNotices;
 import granary.execution.supply.ExecutionQueue;
+import granary.protocol.crypto.SignatureScheme;
 import granary.protocol.genesis.Guest;
 import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
@@ -26,6 +27,7 @@ import java.util.function.Supplier;
 record NodeRouter(
         Host host,
         Timing timing,
+        SignatureScheme scheme,
         EchoedChain chain,
         ExecutionQueue supply,
         Attestor attestor,
@@ -90,6 +92,8 @@ record NodeRouter(
                 }
                 supply.receive(peer, forwarded, isAtTip);
             }
+            case StorageMessage.SignatureHints(var hints)
+            when host.membership().epoch().hasLane(peer) -> scheme.takeHints(hints);
             case StorageMessage.SealRequest _ -> sendSeal(peer);
             case StorageMessage.PieceRequest request -> voidBatches.onRequest(peer, request);
             case StorageMessage.PiecesAnswer pieces -> onPieces(peer, pieces);

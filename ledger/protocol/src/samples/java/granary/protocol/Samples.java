@@ -177,6 +177,7 @@ public final class Samples {
                 new StorageMessage.SignAlone(List.of(HEADER.header(), OWN_HEADER.header())),
                 new StorageMessage.Forwarded(
                         List.of(new StorageMessage.Store(HEADER, BATCH.pieces().get(1)))),
+                new StorageMessage.SignatureHints(Bytes.wrap(new byte[36])),
                 new StorageMessage.MissedPieces(
                         List.of(new StorageMessage.Store(HEADER, BATCH.pieces().get(1)))),
                 new StorageMessage.PieceRequest(batch, 30_000),

@@ -11,9 +11,12 @@ final class ClaimBisection {
     private ClaimBisection() {}
 
     static <T> boolean allHold(List<T> claims, Predicate<List<T>> holdTogether, Predicate<List<T>> holdOneByOne) {
-        if (holdTogether.test(claims)) {
-            return true;
-        }
+        return holdTogether.test(claims) || allHoldAfterFailing(claims, holdTogether, holdOneByOne);
+    }
+
+    /** For a caller that has made the first joint check itself. */
+    static <T> boolean allHoldAfterFailing(
+            List<T> claims, Predicate<List<T>> holdTogether, Predicate<List<T>> holdOneByOne) {
         List<T> suspects = claims;
         while (suspects.size() > 1) {
             List<T> firstHalf = suspects.subList(0, suspects.size() / 2);

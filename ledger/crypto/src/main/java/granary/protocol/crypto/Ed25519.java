@@ -1,11 +1,15 @@
 package granary.protocol.crypto;
 
+import granary.protocol.codec.Bytes;
+import granary.protocol.codec.LayoutWriter;
 import granary.protocol.curve.BatchEquation;
 import granary.protocol.curve.KnownKeys;
+import granary.protocol.curve.RootHints;
 import granary.protocol.curve.SignatureEquation;
 import java.security.Provider;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +45,9 @@ public final class Ed25519 implements SignatureScheme {
     private final KnownKeys knownKeys = new KnownKeys();
     private volatile boolean batchEquationIsFast;
 
+    /** Only a process that is given hints makes their table. */
+    private volatile @Nullable RootHints givenHints;
+
     Ed25519(@Nullable NativeEd25519 accelerator) {
         this.accelerator = accelerator;
     }
@@ -64,6 +71,28 @@ public final class Ed25519 implements SignatureScheme {
     }
 
     @Override
+    public boolean verifyAll(List<SignatureClaim> claims, LayoutWriter hints) {
+        if (!isWorthABatch(claims)) {
+            return holdOneByOne(claims);
+        }
+        var found = new LayoutWriter(claims.size() * HINT_BYTES);
+        if (!holdTogether(claims, found)) {
+            return ClaimBisection.allHoldAfterFailing(claims, this::holdAtLeastCost, this::holdOneByOne);
+        }
+        hints.raw(found.toArray());
+        return true;
+    }
+
+    @Override
+    public synchronized void takeHints(Bytes hints) {
+        if (batchEquationIsFast) {
+            RootHints table = Objects.requireNonNullElseGet(givenHints, RootHints::new);
+            table.addAll(hints.array());
+            givenHints = table;
+        }
+    }
+
+    @Override
     public void expect(List<PublicKey> keys) {
         keys.forEach(key -> knownKeys.add(key.encoding()));
     }
@@ -82,6 +111,10 @@ public final class Ed25519 implements SignatureScheme {
     }
 
     boolean holdTogether(List<SignatureClaim> claims) {
+        return holdTogether(claims, null);
+    }
+
+    private boolean holdTogether(List<SignatureClaim> claims, @Nullable LayoutWriter found) {
         // The claims lie scattered among their transactions' objects, and each is read four times. A loop that only
         // copies them waits for many at once, and leaves them side by side.
         var keys = new byte[claims.size()][];
@@ -100,7 +133,7 @@ public final class Ed25519 implements SignatureScheme {
             }
             equations.add(SignatureEquation.of(keys[i], messages[i], signatures[i]));
         }
-        return BatchEquation.holds(equations, knownKeys);
+        return BatchEquation.holds(equations, knownKeys, givenHints, found);
     }
 
     private boolean holdAtLeastCost(List<SignatureClaim> claims) {

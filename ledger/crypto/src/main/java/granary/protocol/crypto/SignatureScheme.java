@@ -1,5 +1,7 @@
 package granary.protocol.crypto;
 
+import granary.protocol.codec.Bytes;
+import granary.protocol.codec.LayoutWriter;
 import java.util.List;
 
 /**
@@ -7,6 +9,9 @@ import java.util.List;
  * one. It is safe to share between threads.
  */
 public interface SignatureScheme {
+    /** The length of what {@link #verifyAll(List, LayoutWriter)} writes for one signature. */
+    int HINT_BYTES = 36;
+
     boolean verify(PublicKey key, byte[] message, Signature signature);
 
     /** Whether every one of the claims holds. */
@@ -18,6 +23,14 @@ public interface SignatureScheme {
         }
         return true;
     }
+
+    /** Gives the same verdict. If the claims hold, it may write hints that make them cheaper to check in another process. */
+    default boolean verifyAll(List<SignatureClaim> claims, LayoutWriter hints) {
+        return verifyAll(claims);
+    }
+
+    /** Takes hints for signatures that will soon be checked. They may be any bytes, and change no verdict. */
+    default void takeHints(Bytes hints) {}
 
     /** Hints that these keys will sign again and again. It changes no verdict. */
     default void expect(List<PublicKey> keys) {}

@@ -1,9 +1,11 @@
 package granary.protocol.curve;
 
+import granary.protocol.codec.LayoutWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Verifies many Ed25519 signatures at once (batch verification). Each signature's equation is multiplied by its own
@@ -17,7 +19,7 @@ public final class BatchEquation {
     /** Longer batches are checked in parts: they would be no cheaper, and would fall out of the processor's cache. */
     private static final int MAX_EQUATIONS = 2560;
 
-    /** A shorter batch uses no {@link RootHints}, so a process that checks only votes and seals never makes their table. */
+    /** A shorter batch uses no {@linkplain RootHints#ofKeys hints for keys}, so a process that checks only votes and seals never makes their table. */
     private static final int LEAST_HINTED_KEYS = 128;
 
     private static final KnownPoint MINUS_BASE = Objects.requireNonNull(KnownPoint.of(Curve.negated(Curve.BASE)));
@@ -41,14 +43,24 @@ public final class BatchEquation {
         recent = new KeyShare[8 * Integer.highestOneBit(equations.size())];
     }
 
-    /** Whether every R and A is on the curve and every equation holds. Any thread may call this. */
-    public static boolean holds(List<SignatureEquation> equations, KnownKeys known) {
+    /**
+     * Whether every R and A is on the curve and every equation holds. Any thread may call this.
+     *
+     * @param given hints that another process has written, which change no verdict
+     * @param found receives a hint for each R
+     */
+    public static boolean holds(
+            List<SignatureEquation> equations,
+            KnownKeys known,
+            @Nullable RootHints given,
+            @Nullable LayoutWriter found) {
         int parts = Math.ceilDiv(equations.size(), MAX_EQUATIONS);
         for (int part = 0; part < parts; part++) {
             List<SignatureEquation> some = equations.subList((int) ((long) equations.size() * part / parts), (int)
                     ((long) equations.size() * (part + 1) / parts));
             var batch = new BatchEquation(some);
-            some.forEach(batch::add);
+            batch.workspace.terms().writeHintsTo(found);
+            batch.addAll(some, given);
             if (!batch.balances(known)) {
                 return false;
             }
@@ -56,22 +68,33 @@ public final class BatchEquation {
         return true;
     }
 
-    private void add(SignatureEquation equation) {
-        Weight z = coefficients.next();
-        long[] limbs = Scalar.limbs(z);
-        workspace.terms().add(equation.signature(), z);
-        weightOf(equation.key()).addProduct(limbs, equation.k());
-        baseWeight.addProduct(limbs, equation.s());
+    private void addAll(List<SignatureEquation> equations, @Nullable RootHints given) {
+        // The hints are looked for in a loop of their own, so that its cache misses overlap.
+        var hasHint = new boolean[equations.size()];
+        for (int i = 0; given != null && i < hasHint.length; i++) {
+            hasHint[i] = given.has(equations.get(i).signature());
+        }
+        for (int i = 0; i < hasHint.length; i++) {
+            SignatureEquation equation = equations.get(i);
+            Weight z = coefficients.next();
+            if (given != null && hasHint[i]) {
+                workspace.terms().addHinted(equation.signature(), given, z);
+            } else {
+                workspace.terms().add(equation.signature(), z);
+            }
+            long[] limbs = Scalar.limbs(z);
+            weightOf(equation.key()).addProduct(limbs, equation.k());
+            baseWeight.addProduct(limbs, equation.s());
+        }
     }
 
     private boolean balances(KnownKeys known) {
         SumTerms terms = workspace.terms();
         terms.add(MINUS_BASE, baseWeight.reduced());
         boolean usesHints = shares.size() >= LEAST_HINTED_KEYS;
-        // The hints are looked for in a loop of their own, so that its cache misses overlap.
         var hasHint = new boolean[shares.size()];
         for (int i = 0; usesHints && i < hasHint.length; i++) {
-            hasHint[i] = RootHints.has(shares.get(i).key());
+            hasHint[i] = RootHints.ofKeys().has(shares.get(i).key());
         }
         for (int i = 0; i < hasHint.length; i++) {
             KeyShare share = shares.get(i);

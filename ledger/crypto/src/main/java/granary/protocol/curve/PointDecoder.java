@@ -35,10 +35,10 @@ final class PointDecoder {
     }
 
     /** Gives the same as {@link #decode}, and far sooner if the {@link RootHints} of all the lanes are right. */
-    boolean decodeFromHints(Points target, byte[][] encodings) {
+    boolean decodeFromHints(Points target, byte[][] encodings, RootHints hints) {
         begin(target, encodings);
         for (int lane = 0; lane < LANES; lane++) {
-            RootHints.load(encodings[lane], target.x, lane);
+            hints.load(encodings[lane], target.x, lane);
         }
         if (!correctToRoot(target.x)) {
             return decode(target, encodings);

@@ -2,6 +2,9 @@ package granary.protocol.curve;
 
 import static granary.protocol.curve.Field.LANES;
 
+import granary.protocol.codec.LayoutWriter;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The points of a multi-scalar multiplication, each with its weight. Encoded points are buffered until every vector
  * lane has one to decode.
@@ -10,6 +13,8 @@ final class SumTerms {
     /** The {@linkplain Addends#load choice} that adds nothing: the first term is always the identity. */
     static final int NOTHING = 0;
 
+    private static final int SIGNATURE_BYTES = 64;
+
     private final double[] table;
     private final Weights weights;
 
@@ -17,9 +22,11 @@ final class SumTerms {
     private final PointDecoder secondDecoder = new PointDecoder();
     private final Points[] points = {new Points(), new Points()};
     private final Addends addends = new Addends();
-    private final Waiting plain = new Waiting(Hints.NONE);
-    private final Waiting newKeys = new Waiting(Hints.LEFT);
-    private final Waiting hintedKeys = new Waiting(Hints.USED);
+    private final Waiting plain = new Waiting();
+    private final Waiting newKeys = new Waiting();
+    private final Waiting hintedKeys = new Waiting();
+    private final Waiting hintedCommitments = new Waiting();
+    private @Nullable LayoutWriter found;
     private boolean onCurve;
 
     /**
@@ -37,6 +44,8 @@ final class SumTerms {
         plain.count = 0;
         newKeys.count = 0;
         hintedKeys.count = 0;
+        hintedCommitments.count = 0;
+        found = null;
         weights.clear();
         weights.add(Weight.of(0, 0));
         onCurve = true;
@@ -47,9 +56,23 @@ final class SumTerms {
         plain.add(encoding, weight);
     }
 
+    /** Has a hint written for each signature's R, until the terms are cleared. */
+    void writeHintsTo(@Nullable LayoutWriter hints) {
+        found = hints;
+    }
+
+    /** Adds a signature's R, for which the table has a hint. */
+    void addHinted(byte[] signature, RootHints hints, Weight weight) {
+        hintedCommitments.source = hints;
+        hintedCommitments.add(signature, weight);
+    }
+
     /** Adds a point that is likely to come again in another sum. */
     void addKey(byte[] encoding, boolean hasHint, Weight weight) {
-        (hasHint ? hintedKeys : newKeys).add(encoding, weight);
+        Waiting keys = hasHint ? hintedKeys : newKeys;
+        keys.source = hasHint ? RootHints.ofKeys() : null;
+        keys.memory = RootHints.ofKeys();
+        keys.add(encoding, weight);
     }
 
     void add(KnownPoint point, Weight weight) {
@@ -63,6 +86,7 @@ final class SumTerms {
         plain.decode();
         newKeys.decode();
         hintedKeys.decode();
+        hintedCommitments.decode();
         return onCurve;
     }
 
@@ -74,22 +98,17 @@ final class SumTerms {
         return table;
     }
 
-    private enum Hints {
-        NONE,
-        LEFT,
-        USED
-    }
-
     /** Encoded points that are all to be decoded in one way, two vectors at a time. */
     private final class Waiting {
-        private final Hints hints;
         private final byte[][][] encodings = new byte[2][LANES][];
         private final int[] terms = new int[2 * LANES];
         private int count;
 
-        Waiting(Hints hints) {
-            this.hints = hints;
-        }
+        /** Where their hints are, if they have any. */
+        private @Nullable RootHints source;
+
+        /** Where their roots are to be remembered, if anywhere. */
+        private @Nullable RootHints memory;
 
         void add(byte[] encoding, Weight weight) {
             encodings[count / LANES][count % LANES] = encoding;
@@ -111,21 +130,24 @@ final class SumTerms {
                     addends.set(points[i / LANES]);
                 }
                 addends.save(i % LANES, table, terms[i]);
-                if (hints != Hints.NONE) {
-                    RootHints.save(encodings[i / LANES][i % LANES], points[i / LANES].x, i % LANES);
+                byte[] encoding = encodings[i / LANES][i % LANES];
+                if (memory != null) {
+                    memory.save(encoding, points[i / LANES].x, i % LANES);
+                } else if (found != null && encoding.length == SIGNATURE_BYTES) {
+                    RootHints.write(found, encoding, points[i / LANES].x, i % LANES);
                 }
             }
             count = 0;
         }
 
         private boolean decodeVectors(int vectors) {
-            if (vectors == 2 && hints != Hints.USED) {
+            if (vectors == 2 && source == null) {
                 return decoder.decodeTwo(points, encodings, secondDecoder);
             }
             boolean all = true;
             for (int i = 0; i < vectors; i++) {
-                all &= hints == Hints.USED
-                        ? decoder.decodeFromHints(points[i], encodings[i])
+                all &= source != null
+                        ? decoder.decodeFromHints(points[i], encodings[i], source)
                         : decoder.decode(points[i], encodings[i]);
             }
             return all;

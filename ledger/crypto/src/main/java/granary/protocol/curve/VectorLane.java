@@ -26,9 +26,14 @@ final class VectorLane {
 
     /** Takes the first 255 bits of a little-endian number. A limb whose top bit is set becomes negative, and carries 1. */
     static void write(double[] target, int lane, byte[] number) {
-        long carry = WRAP * (LittleEndian.bitsFrom(number, LIMBS * LIMB_BITS - 1) & 1);
+        write(target, lane, number, 0);
+    }
+
+    static void write(double[] target, int lane, byte[] number, int offset) {
+        int first = offset * Byte.SIZE;
+        long carry = WRAP * (LittleEndian.bitsFrom(number, first + LIMBS * LIMB_BITS - 1) & 1);
         for (int limb = 0; limb < LIMBS; limb++) {
-            long bits = LittleEndian.bitsFrom(number, limb * LIMB_BITS) << (Long.SIZE - LIMB_BITS);
+            long bits = LittleEndian.bitsFrom(number, first + limb * LIMB_BITS) << (Long.SIZE - LIMB_BITS);
             target[limb * LANES + lane] = (double) ((bits >> (Long.SIZE - LIMB_BITS)) + carry);
             carry = bits >>> (Long.SIZE - 1);
         }
@@ -56,6 +61,23 @@ final class VectorLane {
         element[lane + 2 * LANES] = sign * source[start + 2];
         element[lane + 3 * LANES] = sign * source[start + 3];
         element[lane + 4 * LANES] = sign * source[start + 4];
+    }
+
+    /** Returns the number, fully reduced modulo the prime, as four words with the lowest first. */
+    static long[] words(double[] element, int lane) {
+        var limbs = new long[LIMBS];
+        long carry = WRAP * primesIn(element, lane);
+        for (int limb = 0; limb < LIMBS; limb++) {
+            carry += raised(element, lane, limb);
+            limbs[limb] = carry & LIMB_MASK;
+            carry >>= LIMB_BITS;
+        }
+        return new long[] {
+            limbs[0] | limbs[1] << 51,
+            limbs[1] >>> 13 | limbs[2] << 38,
+            limbs[2] >>> 26 | limbs[3] << 25,
+            limbs[3] >>> 39 | limbs[4] << 12
+        };
     }
 
     static boolean isZero(double[] element, int lane) {

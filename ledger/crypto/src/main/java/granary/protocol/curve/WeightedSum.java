@@ -103,7 +103,8 @@ final class WeightedSum {
         for (int lane = 0; lane < LANES; lane++) {
             while (dueSteps[lane] == step) {
                 running.save(lane, snapshots, --nextSnapshot[lane] * LANES + lane);
-                dueSteps[lane] = nextSnapshot[lane] == 0 ? Integer.MAX_VALUE : buckets[lane].atLeast(nextSnapshot[lane]);
+                dueSteps[lane] =
+                        nextSnapshot[lane] == 0 ? Integer.MAX_VALUE : buckets[lane].atLeast(nextSnapshot[lane]);
             }
             next = Math.min(next, dueSteps[lane]);
         }

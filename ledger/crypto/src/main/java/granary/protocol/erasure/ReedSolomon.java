@@ -28,7 +28,9 @@ public final class ReedSolomon {
         this.dataPieces = dataPieces;
         this.totalPieces = totalPieces;
         dataIndexes = IntStream.range(0, dataPieces).toArray();
-        dataProducts = IntStream.range(0, totalPieces).map(index -> product(index, dataIndexes)).toArray();
+        dataProducts = IntStream.range(0, totalPieces)
+                .map(index -> product(index, dataIndexes))
+                .toArray();
         parity = matrixFor(IntStream.range(dataPieces, totalPieces).toArray(), dataIndexes);
     }
 
@@ -134,7 +136,8 @@ public final class ReedSolomon {
         for (int row = 0; row < wanted.length; row++) {
             int rowScale = GaloisField.GROUP_ORDER + scale(wanted[row], held);
             for (int column = 0; column < held.length; column++) {
-                rows[row][column] = GaloisField.power(rowScale + columnScales[column] - GaloisField.logarithm(wanted[row] ^ held[column]));
+                rows[row][column] = GaloisField.power(
+                        rowScale + columnScales[column] - GaloisField.logarithm(wanted[row] ^ held[column]));
             }
         }
         return new CodingMatrix(rows, dataPieces, spareSums);

@@ -3,7 +3,9 @@ package granary.protocol.crypto;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import granary.protocol.codec.Bytes;
+import granary.protocol.codec.LayoutWriter;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
@@ -24,6 +26,30 @@ class BatchVerificationTest {
             Stream.generate(FORGER::valid).limit(4_200).toList();
 
     private final Ed25519 scheme = new Ed25519(NativeEd25519.load());
+
+    @Test
+    void trueSpoiltAndRandomHintsChangeNoVerdict() {
+        List<SignatureClaim> claims = VALID.subList(0, 300);
+        var disperser = new Ed25519(null);
+        disperser.useBatchEquation();
+        scheme.useBatchEquation();
+        var written = new LayoutWriter();
+        assertThat(disperser.verifyAll(falseAt(7, 300), written)).isFalse();
+        assertThat(written.length()).isZero();
+        assertThat(disperser.verifyAll(claims, written)).isTrue();
+        assertThat(written.length()).isEqualTo(300 * SignatureScheme.HINT_BYTES);
+
+        for (int spoilt : new int[] {0, 1, 30, 3000}) {
+            byte[] hints = Arrays.copyOf(written.toArray(), written.length() + spoilt % 7);
+            for (int i = 0; i < spoilt; i++) {
+                hints[RANDOM.nextInt(hints.length)] ^= (byte) (1 << RANDOM.nextInt(8));
+            }
+            scheme.takeHints(Bytes.wrap(hints));
+
+            assertThat(scheme.holdTogether(claims)).isTrue();
+            assertThat(scheme.holdTogether(falseAt(spoilt % 300, 300))).isFalse();
+        }
+    }
 
     @ParameterizedTest(name = "{0}")
     @CsvFileSource(resources = "ed25519.csv", numLinesToSkip = 1)

@@ -3,9 +3,13 @@ package granary.protocol.curve;
 import static granary.protocol.curve.Field.LANES;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import granary.protocol.codec.Bytes;
+import granary.protocol.codec.LayoutWriter;
+import granary.protocol.crypto.SignatureScheme;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -13,6 +17,7 @@ import org.junit.jupiter.api.Test;
 
 class RootHintsTest {
     private final Random random = new Random(3);
+    private final RootHints table = new RootHints();
     private final PointDecoder decoder = new PointDecoder();
 
     @Test
@@ -29,11 +34,11 @@ class RootHintsTest {
             onCurve += verdict ? 1 : 0;
             for (double[] hint : hintsFor(expected.x)) {
                 hintAtTheBase();
-                RootHints.save(encodings[lane], hint, lane);
+                table.save(encodings[lane], hint, lane);
                 var found = new Points();
 
-                assertThat(RootHints.has(encodings[lane])).isTrue();
-                assertThat(decoder.decodeFromHints(found, encodings)).isEqualTo(verdict);
+                assertThat(table.has(encodings[lane])).isTrue();
+                assertThat(decoder.decodeFromHints(found, encodings, table)).isEqualTo(verdict);
                 assertThat(!verdict || (areEqual(found.x, expected.x) && areEqual(found.t, expected.t)))
                         .isTrue();
             }
@@ -48,12 +53,14 @@ class RootHintsTest {
         var terms = new SumTerms(4 * LANES);
         for (int count : List.of(LANES + 1, 2 * LANES + 1)) {
             for (int spoilt = -1; spoilt < count; spoilt++) {
-                for (int kind = 0; kind < 3; kind++) {
+                for (int kind = 0; kind < 4; kind++) {
                     terms.clear();
                     for (int term = 0; term < count; term++) {
                         byte[] encoding = term == spoilt ? offCurve : Curve.BASE;
                         if (kind == 0) {
                             terms.add(encoding, Weight.of(1, 0));
+                        } else if (kind == 3) {
+                            terms.addHinted(encoding, table, Weight.of(1, 0));
                         } else {
                             terms.addKey(encoding, kind == 1, Weight.of(1, 0));
                         }
@@ -62,6 +69,28 @@ class RootHintsTest {
                 }
             }
         }
+    }
+
+    @Test
+    void aHintThatWasWrittenGivesAnotherTableTheSameNumber() {
+        var hints = new LayoutWriter();
+        var numbers = new LinkedHashMap<Bytes, double[]>();
+        for (int i = 0; i < 200; i++) {
+            var encoding = new byte[64];
+            random.nextBytes(encoding);
+            double[] x = VectorLane.constant(i < 40 ? BigInteger.valueOf(i - 20) : new BigInteger(255, random));
+            RootHints.write(hints, encoding, x, i % LANES);
+            numbers.put(Bytes.wrap(encoding), x);
+        }
+
+        table.addAll(hints.toArray());
+
+        assertThat(hints.length()).isEqualTo(200 * SignatureScheme.HINT_BYTES);
+        numbers.forEach((encoding, x) -> {
+            double[] loaded = Field.zero();
+            IntStream.range(0, LANES).forEach(lane -> table.load(encoding.array(), loaded, lane));
+            assertThat(table.has(encoding.array()) && areEqual(loaded, x)).isTrue();
+        });
     }
 
     /** Returns the root times each fourth root of one, and two numbers that are no root. */
@@ -80,7 +109,7 @@ class RootHintsTest {
         Arrays.fill(encodings, Curve.BASE);
         var base = new Points();
         assertThat(decoder.decode(base, encodings)).isTrue();
-        RootHints.save(Curve.BASE, base.x, 0);
+        table.save(Curve.BASE, base.x, 0);
     }
 
     private static boolean areEqual(double[] a, double[] b) {

@@ -153,7 +153,12 @@ public final class Disperser {
         nextOfferMillis = nextCutMillis;
         thinPace = new ThinBatchPace(lane, epoch.capacity(), periodMillis, nextCutMillis);
         intake = new TransactionIntake(
-                verifier, host, owner, () -> nextCutMillis - clock.steadyMillis(), this::cutIfDue);
+                verifier,
+                host,
+                owner,
+                () -> nextCutMillis - clock.steadyMillis(),
+                this::cutIfDue,
+                new HintSender(lane, epoch, host.network()));
     }
 
     /** Queues the submission. The caller must bound how much is queued. */

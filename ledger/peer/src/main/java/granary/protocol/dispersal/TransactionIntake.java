@@ -3,6 +3,7 @@ package granary.protocol.dispersal;
 import granary.protocol.batch.BatchBytes;
 import granary.protocol.certificate.BatchHeader;
 import granary.protocol.codec.Bytes;
+import granary.protocol.codec.LayoutWriter;
 import granary.protocol.genesis.Timing;
 import granary.protocol.limit.FairQueue;
 import granary.protocol.port.Host;
@@ -63,6 +64,7 @@ final class TransactionIntake {
     private final Disperser.Owner owner;
     private final LongSupplier millisToCut;
     private final Runnable grew;
+    private final HintSender hints;
     private final FairQueue<Turn> unchecked = new FairQueue<>(Turn::memoryBytes, TURN_BYTES / 2);
     private final Deque<Checked> checked = new ArrayDeque<>();
     private final Map<Integer, Long> apartUntilMillis = new TreeMap<>();
@@ -72,7 +74,14 @@ final class TransactionIntake {
     private int tasks;
     private boolean gathering;
 
-    TransactionIntake(Verifier verifier, Host host, Disperser.Owner owner, LongSupplier millisToCut, Runnable grew) {
+    TransactionIntake(
+            Verifier verifier,
+            Host host,
+            Disperser.Owner owner,
+            LongSupplier millisToCut,
+            Runnable grew,
+            HintSender hints) {
+        this.hints = hints;
         this.verifier = verifier;
         this.host = host;
         this.owner = owner;
@@ -129,6 +138,7 @@ final class TransactionIntake {
                 && checkedWork - checked.getFirst().work() >= leastWork) {
             batch.add(removeChecked());
         }
+        hints.send();
         checkMore();
         return batch;
     }
@@ -203,14 +213,18 @@ final class TransactionIntake {
                         .flatMap(turn -> turn.transactions().stream())
                         .toList())
                 .toList();
+        var found = new LayoutWriter();
         tasks++;
         host.monitor().count("intake_checks", groups.size());
         host.workers()
                 .run(
                         () -> transactions.stream()
-                                .flatMap(group -> verifier.batches().transactions(group).stream())
+                                .flatMap(group -> verifier.batches().transactions(group, found).stream())
                                 .toList(),
-                        verdicts -> onChecked(turns, verdicts.iterator()));
+                        verdicts -> {
+                            hints.add(found.toArray());
+                            onChecked(turns, verdicts.iterator());
+                        });
     }
 
     private void onChecked(List<Turn> turns, Iterator<Verdict<Transaction>> verdicts) {

@@ -120,6 +120,19 @@ public sealed interface StorageMessage extends Message {
         }
     }
 
+    /**
+     * A disperser sends the executors {@linkplain granary.protocol.crypto.SignatureScheme#takeHints hints} for the signatures that it
+     * has just checked. Only version 3 and later have this message.
+     */
+    record SignatureHints(Bytes hints) implements StorageMessage {
+        /** This is room for the signatures of several full batches. */
+        public static final int MAX_BYTES = 256 << 10;
+
+        public SignatureHints {
+            MalformedException.require(hints.length() <= MAX_BYTES, "too many hints are sent");
+        }
+    }
+
     /** A request for the pieces of one batch or of many. */
     sealed interface PiecesQuery extends StorageMessage {
         List<PieceRequest> batches();

@@ -6,6 +6,7 @@ import granary.protocol.batch.Piece;
 import granary.protocol.certificate.BatchHeader;
 import granary.protocol.codec.Bytes;
 import granary.protocol.codec.LayoutReader;
+import granary.protocol.codec.LayoutWriter;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.crypto.SignatureClaim;
 import granary.protocol.crypto.SignatureScheme;
@@ -53,6 +54,11 @@ public final class BatchVerifier {
      * window.
      */
     public List<Verdict<Transaction>> transactions(List<Bytes> submitted) {
+        return transactions(submitted, new LayoutWriter());
+    }
+
+    /** Gives the same verdicts, and may write {@linkplain SignatureScheme#takeHints hints} for the executors. */
+    public List<Verdict<Transaction>> transactions(List<Bytes> submitted, LayoutWriter hints) {
         List<Verdict<Transaction>> parsed =
                 submitted.stream().map(this::parseOne).toList();
         var wellFormed = new ArrayList<Transaction>();
@@ -61,12 +67,12 @@ public final class BatchVerifier {
                 wellFormed.add(transaction.value());
             }
         }
-        if (faultIn(wellFormed) == null) {
+        if (faultIn(wellFormed, hints) == null) {
             return parsed;
         }
         return parsed.stream()
                 .map(verdict -> verdict instanceof Verified<Transaction> transaction
-                        ? Verified.unless(faultIn(List.of(transaction.value())), transaction.value())
+                        ? Verified.unless(faultIn(List.of(transaction.value()), hints), transaction.value())
                         : verdict)
                 .toList();
     }
@@ -179,7 +185,7 @@ public final class BatchVerifier {
         }
     }
 
-    private @Nullable Fault faultIn(List<Transaction> transactions) {
+    private @Nullable Fault faultIn(List<Transaction> transactions, LayoutWriter hints) {
         var claims = new ClaimCollector(epoch);
         for (Transaction transaction : transactions) {
             Fault fault = claims.add(transaction);
@@ -187,6 +193,6 @@ public final class BatchVerifier {
                 return fault;
             }
         }
-        return scheme.verifyAll(claims.claims()) ? null : Fault.BAD_SIGNATURE;
+        return scheme.verifyAll(claims.claims(), hints) ? null : Fault.BAD_SIGNATURE;
     }
 }

@@ -63,7 +63,7 @@ public record Direction(End from, End to) {
             case READ_BACK -> is(End.HOLDER, End.HOLDER) || is(End.HOLDER, End.ORDERER);
             case ACKNOWLEDGED -> is(End.HOLDER, End.ORDERER);
             case SIGN_ALONE, DEFER_ACKNOWLEDGEMENTS -> is(End.ORDERER, End.HOLDER);
-            case FORWARDED -> is(End.HOLDER, End.EXECUTOR);
+            case FORWARDED, SIGNATURE_HINTS -> is(End.HOLDER, End.EXECUTOR);
             case PIECES -> (from == End.HOLDER && to != End.ORDERER) || is(End.EXECUTOR, End.HOLDER);
             case SEALED, WANT_FORWARDING -> is(End.EXECUTOR, End.HOLDER);
             case PIECE_REQUEST, SEAL_REQUEST, LANE_SUSPENDED, LANE_SHARED, KIND_NOT_SET -> true;

@@ -52,6 +52,7 @@ final class StorageWire {
                 out.setSignAlone(Storage.Batches.newBuilder().addAllBatches(packAll(batches)));
             case Forwarded(var pieces) -> out.setForwarded(encodeStores(pieces));
             case StorageMessage.MissedPieces(var pieces) -> out.setMissedPieces(encodeStores(pieces));
+            case StorageMessage.SignatureHints(var hints) -> out.setSignatureHints(ProtobufFields.packBytes(hints));
             case PieceRequest request -> out.setPieceRequest(encodeRequest(request));
             case StorageMessage.StripeRequest request -> out.setStripeRequest(encodeStripeRequest(request));
             case StorageMessage.StripePieces(var request, var pieces, var busyMillis) ->
@@ -95,6 +96,8 @@ final class StorageWire {
             case SIGN_ALONE -> new SignAlone(unpackAll(in.getSignAlone().getBatchesList(), BatchHeader::read));
             case FORWARDED -> new Forwarded(decodeStores(in.getForwarded()));
             case MISSED_PIECES -> new StorageMessage.MissedPieces(decodeStores(in.getMissedPieces()));
+            case SIGNATURE_HINTS ->
+                new StorageMessage.SignatureHints(ProtobufFields.unpackBytes(in.getSignatureHints()));
             case PIECE_REQUEST -> decodeRequest(in.getPieceRequest());
             case STRIPE_REQUEST -> decodeStripeRequest(in.getStripeRequest());
             case STRIPE_PIECES -> decodeStripe(in.getStripePieces());

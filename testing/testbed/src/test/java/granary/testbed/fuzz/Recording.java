@@ -173,6 +173,7 @@ final class Recording implements Observer {
                         new TreeMap<>(Map.of(0, last(StorageMessage.Store.class).piece())),
                         0),
                 new StorageMessage.MissedPieces(List.of(last(StorageMessage.Store.class))),
+                new StorageMessage.SignatureHints(Bytes.wrap(new byte[36])),
                 new StorageMessage.Repairing(),
                 new StorageMessage.SealRequest(),
                 new StorageMessage.DeferAcknowledgements(true),
