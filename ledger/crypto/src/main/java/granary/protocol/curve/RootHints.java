@@ -78,6 +78,6 @@ public final class RootHints {
     }
 
     private static long tagOf(int prefix) {
-        return prefix >>> (Integer.SIZE - TAG_BITS);
+        return Integer.toUnsignedLong(prefix) >>> (Integer.SIZE - TAG_BITS);
     }
 }
