@@ -128,13 +128,17 @@ final class LeaderFailureDetector {
         }
     }
 
+    /** Whether the peer has no link, or has not voted since it started again. */
+    boolean isDown(NodeId node) {
+        return !node.equals(self) && (!host.network().isConnected(node) || voterActivity.isStarting(node));
+    }
+
     /** Absence is timed from a leader's first missed view, so in a run of dead leaders only the first two cost time. */
     private boolean isAbsent(NodeId leader) {
         if (leader.equals(self)) {
             return false;
         }
         OptionalLong since = voterActivity.absentSince(leader);
-        return !host.network().isConnected(leader)
-                || (since.isPresent() && timer.hasCome(since.getAsLong() + deadline.millis()));
+        return isDown(leader) || (since.isPresent() && timer.hasCome(since.getAsLong() + deadline.millis()));
     }
 }

@@ -132,10 +132,10 @@ public final class Simplex {
         checks = new SignatureCheckQueue(host.workers());
         activeViews = new ActiveViews(identity.epoch(), certificates);
         pool = new AcknowledgementPool(identity.verifier(), host, tree.chain());
-        pressure = new BackPressure(identity.epoch(), host.clock(), tree.chain());
+        pressure = new BackPressure(identity.epoch(), host.clock(), tree.chain(), activeViews);
         pace = new HolderPace(identity.epoch());
         demand = new AcknowledgementDemand(identity, host, activeViews);
-        schedule = new ProposalSchedule(pace, host.clock(), pool, demand);
+        schedule = new ProposalSchedule(identity.epoch(), pace, host.clock(), pool, demand);
         builder = new BlockBuilder(verifier, host, pool, pressure, demand);
         validator = new ProposalValidator(verifier, host, tree, pressure, timer, probe, this::step);
         voteCollector = new VoteCollector(identity, host, checks, certificates, probe, this::onGathered, evidence -> {
@@ -150,7 +150,8 @@ public final class Simplex {
         missing = new MissingAncestry(identity, certificates, backfill, blockSync);
         relay = new ParentRelay(identity, host, timer, deadline, activeViews, tree, voteCollector);
         announcer = new NotarizationAnnouncer(identity, host, timer, deadline, tree);
-        collected = new CollectedVotes(identity, host, timer, deadline, tree, activeViews, server);
+        collected =
+                new CollectedVotes(identity, host, timer, deadline, tree, activeViews, server, failureDetector::isDown);
         coded = new CodedProposals(
                 identity, host, tree, activeViews, deadline, collected, this::onProposal, this::step);
         broadcaster = new VoteBroadcaster(
@@ -241,7 +242,10 @@ public final class Simplex {
             case CertificatesRequest request -> backfillServer.onCertificatesRequest(sender, request);
             case BlockRequest request -> backfillServer.onBlockRequest(sender, request);
             case HistoryRequest request -> server.onHistoryRequest(sender, request);
-            case StartRequest request -> rollbackCheck.onRequest(sender, request, latestVotes.of(sender));
+            case StartRequest request -> {
+                voterActivity.onStarted(sender);
+                rollbackCheck.onRequest(sender, request, latestVotes.of(sender));
+            }
             case StartAnswer answer -> rollbackCheck.onAnswer(sender, answer);
             case EchoRequest request -> probe.onRequest(sender, request);
             case Echo echo -> onEcho(sender, echo);

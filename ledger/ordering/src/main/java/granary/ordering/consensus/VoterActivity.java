@@ -3,6 +3,7 @@ package granary.ordering.consensus;
 import granary.ordering.view.ViewState;
 import granary.protocol.genesis.Committee;
 import granary.protocol.genesis.NodeId;
+import java.util.BitSet;
 import java.util.NavigableMap;
 import java.util.OptionalLong;
 import java.util.TreeMap;
@@ -22,6 +23,7 @@ final class VoterActivity {
 
     private final NavigableMap<Long, End> ends = new TreeMap<>();
 
+    private final BitSet starting = new BitSet();
     private long currentView;
 
     VoterActivity(Committee orderers) {
@@ -38,8 +40,20 @@ final class VoterActivity {
         currentView = entered.view;
     }
 
+    /** An orderer that has started again signs nothing until it has caught up. */
+    void onStarted(NodeId node) {
+        starting.set(node.index(), lastViews[node.index()] > 0);
+    }
+
+    boolean isStarting(NodeId node) {
+        return starting.get(node.index());
+    }
+
     /** A vote for a view far ahead counts only as a vote in the next view. */
     void heard(int voter, long view) {
+        if (view > lastViews[voter]) {
+            starting.clear(voter);
+        }
         lastViews[voter] = Math.max(lastViews[voter], Math.min(view, currentView + 1));
     }
 

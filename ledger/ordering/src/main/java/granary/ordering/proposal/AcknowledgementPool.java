@@ -308,6 +308,13 @@ public final class AcknowledgementPool {
                 && oldest(entries.values(), inTip).allMatch(entry -> entry.agreed || entry.namedMillis < steadyMillis);
     }
 
+    /** Whether a batch that was vouched for a tick before that time still waits, although it has a place. */
+    boolean hasPlacesFromBefore(long steadyMillis, Set<Hash> inTip) {
+        return oldest(vouched, inTip)
+                .anyMatch(entry -> entry.hasPlace()
+                        && entry.vouchedMillis < steadyMillis - epoch.timing().tickMillis());
+    }
+
     /** Whether most of the batches had been acknowledged here by that time. */
     boolean knewMostOf(List<SignedHeader> batches, long steadyMillis) {
         long known = batches.stream()

@@ -2,6 +2,7 @@ package granary.ordering.proposal;
 
 import granary.ordering.chain.Ancestry;
 import granary.ordering.chain.FinalizedChain;
+import granary.ordering.view.ActiveViews;
 import granary.protocol.certificate.BatchHeader;
 import granary.protocol.chain.Block;
 import granary.protocol.chain.BlockBudget;
@@ -33,8 +34,10 @@ public final class BackPressure {
     private final ExecutorProgress progress;
     private final ExecutionRate rate;
     private final OrderedWeights ordered;
+    private final ActiveViews views;
 
-    public BackPressure(Epoch epoch, Clock clock, FinalizedChain chain) {
+    public BackPressure(Epoch epoch, Clock clock, FinalizedChain chain, ActiveViews views) {
+        this.views = views;
         progress = new ExecutorProgress(epoch.execution(), clock);
         leastExcessWindow = epoch.capacity().scaled(LEAST_EXCESS_WINDOW);
         excessQueueMillis = EXCESS_QUEUE_DELAYS * epoch.timing().delayMillis();
@@ -54,21 +57,20 @@ public final class BackPressure {
     /**
      * Returns the queue to which a leader adds reserved batches. It goes by nine executors of 13, so that every voter
      * agrees. But five make a seal, so it also believes what five have said for a second. Four of those may tell the
-     * voters otherwise, and so after a failed view only nine that still report will do.
+     * voters otherwise, and so after a refused block only nine that still report will do.
      */
-    UnexecutedWeight queueForLeader(Ancestry.Known tip, long view) {
-        return mayHope(tip, view)
+    UnexecutedWeight queueForLeader(Ancestry.Known tip) {
+        return mayHope()
                 ? queueAbove(Math.max(progress.heightKnownToAll(), progress.steadyHeight()), tip)
-                : cautiousQueue(tip, view);
+                : cautiousQueue(tip);
     }
 
     /** While five or more executors catch up, the shortcuts go by the same queue as reserved batches, or every member would turn to its own lane. */
-    SpareRoom spareRoom(Ancestry.Known tip, long view) {
-        UnexecutedWeight queue =
-                mayHope(tip, view) ? queueAbove(progress.heightKnownToAll(), tip) : cautiousQueue(tip, view);
+    SpareRoom spareRoom(Ancestry.Known tip) {
+        UnexecutedWeight queue = mayHope() ? queueAbove(progress.heightKnownToAll(), tip) : cautiousQueue(tip);
         long excessWindow = leastExcessWindow + rate.weightPerSecond() * excessQueueMillis / 1000;
         boolean fewAreAhead = progress.steadyHeight() - CATCHING_UP_BLOCKS > progress.heightKnownToAll();
-        UnexecutedWeight ofShortcuts = fewAreAhead ? queueForLeader(tip, view) : queue;
+        UnexecutedWeight ofShortcuts = fewAreAhead ? queueForLeader(tip) : queue;
         return new SpareRoom(
                 ofShortcuts, ofShortcuts.spareRoom(), Math.min(queue.spareRoom(), excessWindow - queue.weight()));
     }
@@ -93,22 +95,25 @@ public final class BackPressure {
     }
 
     /** Whether nothing suggests that voters know less of execution's progress than this leader does. */
-    private boolean mayHope(Ancestry.Known tip, long view) {
-        return lastViewSucceeded(tip, view) && progress.quorumStillReports();
+    private boolean mayHope() {
+        return !mayHaveBeenRefused() && progress.quorumStillReports();
     }
 
-    /** A voter may have counted further back, so after a failed view nothing joins a queue whose start is unseen. */
-    private UnexecutedWeight cautiousQueue(Ancestry.Known tip, long view) {
+    /** A voter may have counted further back, so after a refused block nothing joins a queue whose start is unseen. */
+    private UnexecutedWeight cautiousQueue(Ancestry.Known tip) {
         long ranHeight = progress.heightStillToldToAll();
         UnexecutedWeight queue = queueAbove(ranHeight, tip);
-        if (!lastViewSucceeded(tip, view) && !ordered.hasCountedAbove(ranHeight)) {
+        if (mayHaveBeenRefused() && !ordered.hasCountedAbove(ranHeight)) {
             queue.fill();
         }
         return queue;
     }
 
-    private static boolean lastViewSucceeded(Ancestry.Known tip, long view) {
-        return tip.parent().view() == view - 1;
+    /** A view in which no batch was proposed, such as a dead leader's, says nothing of what the voters know. */
+    private boolean mayHaveBeenRefused() {
+        return views.sinceLastNotarized().stream()
+                .anyMatch(failed ->
+                        failed.proposal != null && !failed.proposal.block().isEmpty());
     }
 
     private UnexecutedWeight queueAbove(long ranHeight, Ancestry.Known tip) {

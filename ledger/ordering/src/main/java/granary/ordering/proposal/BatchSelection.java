@@ -21,8 +21,8 @@ import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 
 /**
- * Chooses the batches of one block. Those that have places in the queue of {@link RoomReservations} come first. Shared lanes within their members' reservations may then fill half of the block, oldest batch first. Next come any
- * others within their members' reservations, and then those that draw on the spare. In the last two passes the lane with
+ * Chooses the batches of one block. Those that have places in the queue of {@link RoomReservations} come first. Next come any
+ * others within their members' reservations, in own lanes or shared ones, and then those that draw on the spare. In the last two passes the lane with
  * the least recent usage goes next, so a scarce spare is shared equally among those that wait for it.
  *
  * <p>Room in the certificate is scarce too, since Byzantine nodes can make a batch need acknowledgements that are full
@@ -47,6 +47,12 @@ final class BatchSelection {
      */
     private static final int ROOM_PER_PRICE = 4;
 
+    /**
+     * While the spare's window has room, traffic beyond the reservations may always add what other lanes have within theirs, divided by this.
+     * A busy ledger's queue is never short, and its busiest members would otherwise get no spare.
+     */
+    private static final int EXCESS_DIVISOR = 8;
+
     /** A lane's certified batches that are not in the block yet, oldest first. */
     private static final class Waiting {
         final Deque<AcknowledgementPool.Entry> batches = new ArrayDeque<>();
@@ -57,10 +63,6 @@ final class BatchSelection {
 
         boolean nextHasPlace() {
             return !batches.isEmpty() && batches.element().hasPlace();
-        }
-
-        long nextVouchedMillis() {
-            return batches.isEmpty() ? Long.MAX_VALUE : batches.element().vouchedMillis;
         }
 
         /** A block holds about two bytes of certificate for each unit of weight. */
@@ -74,9 +76,6 @@ final class BatchSelection {
         final Predicate<BatchHeader> fits;
         final ToLongFunction<Waiting> usage;
         boolean hasGivenATurn;
-
-        /** Its turns, but for a first one, fill the certificate at most to here. */
-        int lastByte = Integer.MAX_VALUE;
 
         Pass(Predicate<BatchHeader> fits, ToLongFunction<Waiting> usage) {
             this.fits = fits;
@@ -94,6 +93,10 @@ final class BatchSelection {
     private final List<Waiting> lanes;
     private final UnexecutedWeight queue;
     private final SpareRoom spareRoom;
+    private final long view;
+    private final Map<Principal, Long> reservedWeights = new HashMap<>();
+    private long reservedWeight;
+    private long excessWeight;
 
     /** The queue and the spare room come from {@link BackPressure}. */
     BatchSelection(
@@ -104,7 +107,9 @@ final class BatchSelection {
             Set<Principal> flooding,
             LaneUsage usage,
             UnexecutedWeight queue,
-            SpareRoom spareRoom) {
+            SpareRoom spareRoom,
+            long view) {
+        this.view = view;
         this.queue = queue;
         this.spareRoom = spareRoom;
         this.budget = budget;
@@ -131,16 +136,10 @@ final class BatchSelection {
 
     /** Selects the batches, and charges the budget for them. */
     CertificateBuilder select() {
-        var reserved = new Pass(this::fitsReservation, this::usageAfterNextBatch);
-        var shortcuts = new Pass(this::fitsAsShortcut, Waiting::nextVouchedMillis);
-        shortcuts.hasGivenATurn = true;
-        shortcuts.lastByte = maxBytes / 2;
-        var spare = new Pass(this::fitsSpare, lane -> lane.weight);
+        var reserved = new Pass(this::isReserved, this::usageAfterNextBatch);
+        var spare = new Pass(batch -> fitsSpare(batch) || fitsShareOfExcess(batch), lane -> lane.weight);
         for (int shareBytes = firstShareBytes; shareBytes < 2 * maxBytes; shareBytes *= 2) {
             servePlaces(shareBytes);
-            if (shareBytes == firstShareBytes) {
-                takeTurns(shortcuts, shareBytes);
-            }
             takeTurns(reserved, shareBytes);
             takeTurns(spare, shareBytes);
         }
@@ -154,17 +153,20 @@ final class BatchSelection {
         while (!turns.isEmpty()) {
             Waiting lane = Collections.min(turns, Comparator.comparingLong(each -> each.batches.element().place));
             AcknowledgementPool.Entry next = lane.batches.element();
-            boolean taken = fitsReservation(next.header())
-                    && quoteFor(next).bytes() <= shareBytes
-                    && take(lane, next, maxBytes);
+            int bytesBefore = certificate.bytes();
+            boolean taken =
+                    isReserved(next.header()) && quoteFor(next).bytes() <= shareBytes && take(lane, next, maxBytes);
             if (taken) {
                 lane.batches.remove();
-            }
-            if (!taken || !lane.nextHasPlace()) {
+            } else {
                 turns.remove(lane);
             }
+            if (certificate.bytes() - bytesBefore > MOSTLY_CERTIFIED_BYTES) {
+                takeWhatSharesTheSignatures(AcknowledgementPool.Entry::hasPlace);
+            }
+            turns.removeIf(each -> !each.nextHasPlace());
         }
-        takeWhatSharesTheSignatures();
+        takeWhatSharesTheSignatures(_ -> true);
     }
 
     /** As in fair queuing, a lane is ranked by where its next batch would leave it, so a cheap batch does not wait for dear ones. */
@@ -201,6 +203,15 @@ final class BatchSelection {
                         || spareRoom.queue().isInWindowOfShortcut(batch));
     }
 
+    /** A batch that is heavier than the share is taken in a corresponding part of the views. */
+    private boolean fitsShareOfExcess(BatchHeader batch) {
+        long reservedByOthers = reservedWeight - reservedWeights.getOrDefault(batch.disperser(), 0L);
+        long drawn = budget.spareWeightOf(batch);
+        return budget.allows(batch)
+                && budget.weight() + batch.weight() <= spareRoom.forShortcuts()
+                && EXCESS_DIVISOR * (excessWeight + drawn) <= reservedByOthers + drawn * (view % EXCESS_DIVISOR);
+    }
+
     /**
      * A lane's turns end with its first batch that does not fit. The first turn that a pass gives in a block may take any
      * room that is left, so that junk cannot keep out every batch that is dear, or whose lane has a long backlog.
@@ -219,7 +230,7 @@ final class BatchSelection {
                 pass.hasGivenATurn = true;
                 lane.batches.remove();
                 if (certificate.bytes() - bytesBefore > MOSTLY_CERTIFIED_BYTES) {
-                    takeWhatSharesTheSignatures();
+                    takeWhatSharesTheSignatures(_ -> true);
                 }
             }
         }
@@ -228,9 +239,7 @@ final class BatchSelection {
     private int roomOfTurn(Pass pass, Waiting lane, int shareBytes) {
         return !pass.hasGivenATurn && quoteFor(lane.batches.element()).bytes() <= shareBytes
                 ? maxBytes
-                : Math.min(
-                        Math.min(shareBytes - lane.certificateBytes, pass.lastByte - certificate.bytes()),
-                        roomFor(lane));
+                : Math.min(shareBytes - lane.certificateBytes, roomFor(lane));
     }
 
     /** Beyond a third of the certificate, a lane that floods may add only batches whose signatures are all in it. */
@@ -248,19 +257,29 @@ final class BatchSelection {
      * <p>Only batches within the reservations jump their queues in this way, so that the spare is still shared in turns. None jumps
      * while its lane's oldest batch waits for the reservation to refill, or small batches would starve a large one.
      */
-    private void takeWhatSharesTheSignatures() {
+    private void takeWhatSharesTheSignatures(Predicate<AcknowledgementPool.Entry> mayJump) {
         for (Waiting lane : lanes) {
             AcknowledgementPool.Entry oldest = lane.batches.peek();
-            if (oldest != null && mayJump(oldest.header())) {
-                lane.batches.removeIf(entry -> certificate.mentions(entry.id)
-                        && mayJump(entry.header())
+            if (oldest != null && isReserved(oldest.header())) {
+                lane.batches.removeIf(entry -> mayJump.test(entry)
+                        && certificate.mentions(entry.id)
+                        && isReserved(entry.header())
                         && take(lane, entry, Math.min(MOSTLY_CERTIFIED_BYTES, roomFor(lane))));
             }
         }
     }
 
-    private boolean mayJump(BatchHeader batch) {
+    private boolean isReserved(BatchHeader batch) {
         return fitsReservation(batch) || fitsAsShortcut(batch);
+    }
+
+    private void countShares(BatchHeader batch) {
+        if (isReserved(batch)) {
+            reservedWeight += batch.weight();
+            reservedWeights.merge(batch.disperser(), (long) batch.weight(), Long::sum);
+        } else {
+            excessWeight += budget.spareWeightOf(batch);
+        }
     }
 
     /** A quorum that is cheap once it is shared may be too large for the room. The batch may still fit by itself. */
@@ -272,6 +291,7 @@ final class BatchSelection {
                         && certificate.add(
                                 entry.signed, entry.id, unsharedQuoteFor(entry).parts(), roomBytes));
         if (added) {
+            countShares(entry.header());
             budget.charge(entry.header());
             queue.add(entry.header().disperser(), entry.header().weight());
             spareRoom.queue().add(entry.header().disperser(), entry.header().weight());

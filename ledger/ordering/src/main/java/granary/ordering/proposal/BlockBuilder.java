@@ -153,8 +153,9 @@ public final class BlockBuilder {
                             certified,
                             room.floodingLanes(certified),
                             usageAt(tip),
-                            pressure.queueForLeader(tip, view),
-                            pressure.spareRoom(tip, view))
+                            pressure.queueForLeader(tip),
+                            pressure.spareRoom(tip),
+                            view)
                     .select();
             if (allSignaturesAreValid(certificate.parts())) {
                 return Block.after(tip.parent(), view, timeMillis, certificate.build(), budget.closing());

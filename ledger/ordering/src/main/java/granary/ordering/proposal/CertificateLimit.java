@@ -8,7 +8,7 @@ import granary.protocol.genesis.Epoch;
 /**
  * Decides how much of a certificate a leader fills. A full one takes a further round trip on a connection that has lost a
  * packet. While liars abstain, one voter that gets it late is enough to keep it from becoming final, and liars can
- * provide the junk that fills it. So blocks shrink after a failed view, and once large ones are seen to be late. No vote depends on this.
+ * provide the junk that fills it. So blocks shrink once large ones are seen to be late. No vote depends on this.
  */
 final class CertificateLimit {
     /**
@@ -43,7 +43,7 @@ final class CertificateLimit {
         if (small || largeInARow >= MAX_LARGE_IN_A_ROW) {
             return thirdBytes;
         }
-        return view < fullFromView || tip.view() < view - 1 ? 2 * thirdBytes : fullBytes;
+        return view < fullFromView ? 2 * thirdBytes : fullBytes;
     }
 
     private boolean isLarge(Outline block) {

@@ -2,9 +2,11 @@ package granary.ordering.proposal;
 
 import granary.ordering.chain.Ancestry;
 import granary.ordering.view.ViewState;
+import granary.protocol.certificate.AvailabilityCertificate;
 import granary.protocol.chain.Block;
 import granary.protocol.chain.BlockHeader;
 import granary.protocol.dispersal.TickPhase;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.port.Clock;
 import java.util.OptionalLong;
 
@@ -25,6 +27,7 @@ public final class ProposalSchedule {
      */
     private static final int LAGGING_BLOCKS = 3;
 
+    private final int largeBytes;
     private final Clock clock;
     private final HolderPace pace;
     private final AcknowledgementPool pool;
@@ -47,13 +50,16 @@ public final class ProposalSchedule {
     private long idleSinceMillis;
 
     private boolean lastBlockWasEmpty = true;
+    private boolean lastBlockWasLarge;
 
     /** How early in its tick the last block was proposed, up to half a tick. */
     private long earlyMillis;
 
     private long laggingInARow;
 
-    public ProposalSchedule(HolderPace pace, Clock clock, AcknowledgementPool pool, AcknowledgementDemand demand) {
+    public ProposalSchedule(
+            Epoch epoch, HolderPace pace, Clock clock, AcknowledgementPool pool, AcknowledgementDemand demand) {
+        largeBytes = AvailabilityCertificate.maxBytes(epoch.storage()) / 4;
         this.demand = demand;
         this.clock = clock;
         this.pool = pool;
@@ -68,6 +74,7 @@ public final class ProposalSchedule {
             lastBlockView = viewState.view;
             Block block = viewState.proposal == null ? null : viewState.proposal.block();
             lastBlockWasEmpty = block != null && block.isEmpty();
+            lastBlockWasLarge = block != null && block.certificate().bytes() > largeBytes;
             boolean lags = block != null && pool.knewMostOf(block.certificate().batches(), lastBlockMillis);
             laggingInARow = lags ? laggingInARow + 1 : 0;
             earlyMillis = block == null ? 0 : earlyMillisOf(block);
@@ -87,9 +94,9 @@ public final class ProposalSchedule {
                 : Math.min(tickMillis / 2, TickPhase.PROPOSE.millisAhead(header.timeMillis(), tickMillis));
     }
 
-    /** Returns when this node's own block is due. */
+    /** Returns when this node's own block is due. A backlog that a large block had no room for does not wait for the tick. */
     public long dueFromUs(Ancestry.Known tip) {
-        if (isAtBoundary(tip)) {
+        if (isAtBoundary(tip) || (lastBlockWasLarge && pool.hasPlacesFromBefore(lastBlockMillis, tip.batches()))) {
             return lastBlockMillis;
         }
         long dueMillis = Math.min(lastBlockMillis + IDLE_MILLIS, deadline(tip));

@@ -2,7 +2,7 @@ package granary.ordering.proposal;
 
 import granary.protocol.certificate.AvailabilityCertificate;
 import granary.protocol.genesis.Epoch;
-import granary.protocol.genesis.MemberId;
+import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Principal;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -12,7 +12,7 @@ import java.util.Set;
 
 /**
  * Reserves room in the certificate for each member, as the chain reserves weight. A member's lane earns bytes at a fixed
- * rate. Once it has the price of a waiting batch, it pays, and the batch gets the next place in one queue of all lanes.
+ * rate, and a shared lane faster. Once it has the price of a waiting batch, it pays, and the batch gets the next place in one queue of all lanes.
  * Leaders serve that queue first, so nothing that is paid for later can pass the batch, unless its lane floods.
  *
  * <p>A batch that is ordered without a place is paid for then, from the lane's savings alone. So a lane that takes more than
@@ -22,6 +22,9 @@ import java.util.Set;
 final class RoomReservations {
     /** All lanes together earn a block's room in this many ticks, since not every tick yields a block. */
     private static final int TICKS_PER_BLOCK = 2;
+
+    /** A shared lane earns as much as this many members. It cuts twice as often as one, and has fewer lanes to share signatures with. */
+    private static final int SHARES_OF_SHARED_LANE = 3;
 
     /** A lane saves up at most what it earns in this time. Only a batch that is dearer is saved up for longer. */
     private static final long DEPTH_MILLIS = 1500;
@@ -74,7 +77,7 @@ final class RoomReservations {
         var saving = new HashSet<Principal>();
         for (AcknowledgementPool.Entry entry : waiting) {
             Principal lane = entry.header().disperser();
-            if (!entry.hasPlace() && lane instanceof MemberId && !flooding.contains(lane) && !saving.contains(lane)) {
+            if (!entry.hasPlace() && !flooding.contains(lane) && !saving.contains(lane)) {
                 long paidMillis = paidMillis(
                         lane, prices.bytesFor(entry.signed), savingSinceMillis.getOrDefault(lane, nowMillis));
                 if (paidMillis <= nowMillis) {
@@ -97,6 +100,8 @@ final class RoomReservations {
 
     private long paidMillis(Principal lane, long bytes, long askedMillis) {
         return Math.max(evenMillis.getOrDefault(lane, Long.MIN_VALUE), askedMillis - DEPTH_MILLIS)
-                + Math.ceilDiv(1000 * (AvailabilityCertificate.HEADER_BYTES + bytes), bytesPerSecond);
+                + Math.ceilDiv(
+                        1000 * (AvailabilityCertificate.HEADER_BYTES + bytes),
+                        bytesPerSecond * (lane instanceof NodeId ? SHARES_OF_SHARED_LANE : 1));
     }
 }

@@ -24,6 +24,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.LongStream;
 
 /**
  * Lets a view's leader collect its votes and send everybody the certificates, which takes a tenth of the messages. The next
@@ -46,6 +48,7 @@ public final class CollectedVotes {
     private final ActiveViews views;
     private final ChainServer server;
     private final List<NodeId> peers;
+    private final Predicate<NodeId> isDown;
 
     /** This node's votes of the near views that only the collectors have. */
     private final List<Signed<Vote>> withheld = new ArrayList<>();
@@ -66,7 +69,9 @@ public final class CollectedVotes {
             ViewDeadline deadline,
             BlockTree tree,
             ActiveViews views,
-            ChainServer server) {
+            ChainServer server,
+            Predicate<NodeId> isDown) {
+        this.isDown = isDown;
         self = identity.self();
         epoch = identity.epoch();
         this.host = host;
@@ -90,15 +95,24 @@ public final class CollectedVotes {
         return choice != Choice.NULLIFY
                 && collectors.get(viewState.leader.index())
                 && !viewState.votesGoToAll
-                && certificates.finalizedView() >= viewState.view - MAX_OPEN_VIEWS
+                && hasFewOpenViews(viewState.view)
                 && !leaderAfter(viewState).equals(self)
                 && isCollectable(viewState);
+    }
+
+    private boolean hasFewOpenViews(long view) {
+        return LongStream.range(certificates.finalizedView() + 1, view)
+                        .filter(open -> !hasLeaderThatIsDown(open))
+                        .limit(MAX_OPEN_VIEWS)
+                        .count()
+                < MAX_OPEN_VIEWS;
     }
 
     private boolean isCollectable(ViewState viewState) {
         return isActive()
                 && viewState.proposal instanceof Proposal(Block block, var _)
-                && block.header().parentView() == viewState.view - 1
+                && LongStream.range(block.header().parentView() + 1, viewState.view)
+                        .allMatch(this::hasLeaderThatIsDown)
                 && prefersFewMessages(viewState.view);
     }
 
@@ -165,7 +179,9 @@ public final class CollectedVotes {
     /** Sends all peers this view's votes and its parent's. Later leaders can then tell who holds the block that they build on. */
     public void giveUpOn(ViewState viewState) {
         viewState.votesGoToAll = true;
-        while (!withheld.isEmpty() && withheld.getLast().statement().view() >= viewState.view - 1) {
+        while (!hasLeaderThatIsDown(viewState.view)
+                && !withheld.isEmpty()
+                && withheld.getLast().statement().view() >= viewState.view - 1) {
             Signed<Vote> vote = withheld.removeLast();
             if (vote.statement().choice() == Choice.NOTARIZE || certificates.lacks(vote.statement())) {
                 host.network().sendToAll(peers, new Cast(vote));
@@ -222,6 +238,17 @@ public final class CollectedVotes {
     }
 
     private NodeId leaderAfter(ViewState viewState) {
-        return views.near(viewState.view + 1).orElse(viewState).leader;
+        long view = viewState.view + 1;
+        while (hasLeaderThatIsDown(view)) {
+            view++;
+        }
+        return views.near(view).orElse(viewState).leader;
+    }
+
+    /** Such a view is skipped at once, so the votes around it are collected as if it were not there. */
+    private boolean hasLeaderThatIsDown(long view) {
+        return views.near(view)
+                .filter(viewState -> viewState.proposal == null && isDown.test(viewState.leader))
+                .isPresent();
     }
 }

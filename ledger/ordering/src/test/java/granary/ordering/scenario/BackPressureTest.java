@@ -158,6 +158,17 @@ class BackPressureTest {
         assertThat(cluster.failedViews()).isZero();
     }
 
+    @Test
+    void aDeadLeaderCostsNoSecondViewWhileEightExecutorsCatchUp() {
+        holdBackEightExecutors(_ -> 0);
+        cluster.every(100, () -> cluster.offer(cluster.batches.next(new MemberId(0), 1000)));
+        cluster.world.runFor(5000);
+        cluster.orderer(3).crash();
+
+        assertThat(cluster.waitsOver(3000).getLast()).isLessThan(125);
+        assertThat(cluster.failedViews()).isPositive();
+    }
+
     /** The liars and the one honest executor that is ahead make five for the flattered leader alone. */
     @Test
     void executorsThatFlatterALeaderCannotMakeItsReservedBatchesFail() {

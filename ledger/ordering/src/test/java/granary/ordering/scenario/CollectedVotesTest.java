@@ -74,6 +74,47 @@ class CollectedVotesTest extends VoteExchangeTest {
     }
 
     @Test
+    void aDeadLeaderCostsOnlyTheVotesThatSkipIt() {
+        long view = cluster.view();
+        cluster.leaderOf(view + 2).crash();
+        var votes = new ArrayList<Peer>();
+        cluster.world.observe(new Observer() {
+            @Override
+            public void sent(SimProcess from, Collection<? extends Peer> to, Message message) {
+                if (message instanceof OrderingMessage.Cast(var vote)
+                        && Math.abs(vote.statement().view() - view - 2) <= 1) {
+                    votes.addAll(to);
+                }
+            }
+        });
+        cluster.startLoad();
+
+        cluster.world.runUntil(() -> cluster.view() > view + 4);
+
+        assertThat(votes).hasSizeLessThan(30 * 30 + 2 * 200);
+    }
+
+    /** It has its links back, but hears no answer to its start, and so may not sign. */
+    @Test
+    void aLeaderThatIsStillStartingIsNotWaitedFor() {
+        long view = cluster.view();
+        SimNode starting = cluster.leaderOf(view + 20);
+        cluster.world
+                .links()
+                .drop(envelope -> envelope.to() == starting && envelope.carries(OrderingMessage.StartAnswer.class));
+        starting.crash();
+        starting.start();
+        cluster.startLoad();
+        long timedOut = total("views.timed_out");
+
+        List<Long> waits = cluster.waitsOver(2500);
+
+        assertThat(cluster.failedViews()).isPositive();
+        assertThat(total("views.timed_out")).isEqualTo(timedOut);
+        assertThat(waits.getLast()).isLessThan(150);
+    }
+
+    @Test
     void votesGoToAllAgainOnceTheLinksAreLong() {
         cluster.world.links().delay(envelope -> envelope.from() == envelope.to() ? 0 : 30);
         cluster.startLoad();

@@ -11,6 +11,7 @@ import granary.testbed.sim.NetworkSize;
 import granary.testbed.sim.SimWorld;
 import granary.testbed.sim.TestGenesis;
 import java.util.Collections;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Five members reserve 1,500 a second each, and share one disperser. */
@@ -36,6 +37,24 @@ class ExcessTrafficTest {
                 .isLessThanOrEqualTo(4096 + 3 * 1500);
         assertThat(cluster.awaitOrdered(cluster.offer(cluster.batches.next(SHARED, 1000))))
                 .isLessThan(125);
+    }
+
+    /** Execution is always eight blocks behind, so its queue is never short. */
+    @Test
+    void aBusyLedgerStillGivesAMemberSomeOfTheSpare() {
+        cluster.every(
+                20, () -> cluster.stallExecutionAt(Math.max(0, cluster.chain().size() - 8)));
+        cluster.every(200, () -> cluster.offer(cluster.batches.next(SHARED, 800)));
+        IntStream.range(1, 5)
+                .forEach(member ->
+                        cluster.every(100, () -> cluster.offer(cluster.batches.next(new MemberId(member), 140))));
+        cluster.saturate(GREEDY, 200);
+        cluster.world.runFor(4000);
+        long before = cluster.weightOf(GREEDY);
+
+        cluster.world.runFor(4000);
+
+        assertThat((cluster.weightOf(GREEDY) - before) / 4).isBetween(1500L + 1000, 1500L + 2000);
     }
 
     @Test

@@ -107,6 +107,17 @@ class LargeBlocksTest {
         assertThat(sizesFrom(fromView)).matches("F{5,}");
     }
 
+    @Test
+    void aBacklogOfSeveralBlocksDoesNotWaitForTheTicks() {
+        long longestMillis = offerOneInEachOf(45).stream()
+                .mapToLong(cluster::awaitOrdered)
+                .max()
+                .orElseThrow();
+
+        assertThat(cluster.chain()).filteredOn(block -> !block.isEmpty()).hasSizeGreaterThan(3);
+        assertThat(longestMillis).isLessThan(300);
+    }
+
     /** A letter for each final block from this view on: small, large or full. */
     private String sizesFrom(long view) {
         return cluster.chain().stream()

@@ -101,6 +101,11 @@ public final class BlockBudget {
         return Math.toIntExact(Math.ceilDiv(drawnFromSpare, 1000));
     }
 
+    /** The same of a batch, if it were charged now. */
+    public long spareWeightOf(BatchHeader batch) {
+        return Math.ceilDiv(fromSpare(batch), 1000);
+    }
+
     public Reservations closing() {
         int members = deficits.length;
         while (members > 0 && deficits[members - 1] == 0) {
