@@ -3,6 +3,7 @@ package granary.localnet;
 import granary.member.node.ClassPath;
 import granary.member.node.JvmOptions;
 import granary.member.node.NodeCache;
+import granary.member.node.UnsignedJars;
 import granary.protocol.genesis.Layer;
 import granary.protocol.membership.Directory;
 import granary.runtime.monitor.DefaultLogging;
@@ -34,12 +35,12 @@ final class JavaCommand {
         this.networkFolder = networkFolder;
         this.directory = directory;
         this.nodeProgram = nodeProgram;
-        classPath = nodeProgram.classPath();
         options = JvmOptions.preparedIn(networkFolder.jvmFiles());
         ClassPath ofNode = ClassPath.ofNode();
         if (directory.nodes().size() >= NODES_WORTH_A_CACHE) {
             NodeCacheBuilder.makeIfMissing(ofNode, options);
         }
+        classPath = UnsignedJars.in(nodeProgram.classPath());
         cacheFlags = NodeCache.of(ofNode).flags();
     }
 

@@ -3,7 +3,9 @@ package granary.localnet;
 import granary.member.node.ClassPath;
 import granary.member.node.JvmOptions;
 import granary.member.node.NodeCache;
+import granary.member.node.UnsignedJars;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 
 /** Makes the {@link NodeCache}, for a release or for a large local network. */
@@ -16,7 +18,11 @@ public final class NodeCacheBuilder {
     }
 
     static void makeIfMissing(ClassPath ofNode, JvmOptions options) throws IOException {
-        new ClassCache(ofNode, NodeCache.of(ofNode).file(), ClassCacheTraining.class, "nodes")
+        Path cache = NodeCache.of(ofNode).file();
+        if (Files.notExists(cache) && Files.isWritable(cache.getParent())) {
+            UnsignedJars.make(ofNode);
+        }
+        new ClassCache(UnsignedJars.in(ofNode), cache, ClassCacheTraining.class, "nodes")
                 .makeIfMissing(options.ofCache(), JvmOptions.whileTraining());
     }
 }

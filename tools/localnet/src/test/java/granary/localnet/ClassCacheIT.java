@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import granary.member.node.ClassPath;
 import granary.member.node.JvmOptions;
 import granary.member.node.NodeCache;
+import granary.member.node.UnsignedJars;
 import granary.protocol.curve.VectorSupport;
 import granary.protocol.genesis.Layer;
 import granary.protocol.membership.Directory;
@@ -25,6 +26,9 @@ class ClassCacheIT {
         static void main() throws ClassNotFoundException {
             var _ = VectorSupport.areWide();
             Class.forName("jdk.incubator.vector.LongVector");
+            if (Class.forName("org.bouncycastle.math.ec.rfc8032.Ed25519").getSigners() != null) {
+                throw new IllegalStateException("a signed library cannot be in the cache");
+            }
         }
     }
 
@@ -42,7 +46,7 @@ class ClassCacheIT {
         List<String> cacheFlags = NodeCache.of(classPath).flags();
         assertThat(cacheFlags).as("the options that name the cache").isNotEmpty();
         Directory directory = smallDirectory(folder.resolve("network"));
-        var withTests = new ArrayList<>(jars);
+        var withTests = new ArrayList<>(UnsignedJars.in(classPath).entries());
         withTests.addAll(
                 ClassPath.whole().entries().stream().filter(Files::isDirectory).toList());
         for (Layer layer : List.of(Layer.STORAGE, Layer.EXECUTION)) {

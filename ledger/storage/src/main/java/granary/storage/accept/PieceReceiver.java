@@ -39,6 +39,9 @@ public final class PieceReceiver {
     /** Pieces of this size in all do not wait for the tick, since more could not be forwarded at once. Only a small committee has such large ones. */
     private static final int MAX_WAITING_BYTES = 960 << 10;
 
+    /** A node whose last block is this old defers pieces for its own lag, and not for a flood. It will most likely need them. */
+    private static final long BEHIND_MILLIS = 3000;
+
     private record Arrival(Peer sender, BatchKey key, Store store, boolean forwarded) {}
 
     private final NodeIdentity identity;
@@ -85,7 +88,12 @@ public final class PieceReceiver {
                 host.monitor().count("pieces_late", 1);
                 missed.add(sender.principal(), store);
             }
-            case PieceAdmission.Defer _ -> host.monitor().count("pieces_deferred", 1);
+            case PieceAdmission.Defer _ -> {
+                host.monitor().count("pieces_deferred", 1);
+                if (host.clock().wallMillis() - pieceStore.followed().timeMillis() > BEHIND_MILLIS) {
+                    missed.add(sender.principal(), store);
+                }
+            }
             case PieceAdmission.Reject(Fault fault) -> host.monitor().blame(sender, fault);
         }
     }

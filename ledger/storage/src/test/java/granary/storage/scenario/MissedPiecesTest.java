@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import granary.protocol.batch.Piece;
 import granary.protocol.codec.Bytes;
+import granary.protocol.message.ChainMessage;
 import granary.protocol.message.StorageMessage.MissedPieces;
 import granary.protocol.message.StorageMessage.Store;
+import granary.testbed.sim.SimNetwork;
 import granary.testbed.sim.SimNode;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -52,6 +54,26 @@ class MissedPiecesTest {
 
         assertThat(requestsOf(node)).isZero();
         assertThat(layer.servesOwnPiece(node, batch.header())).isTrue();
+    }
+
+    @Test
+    void aHolderThatIsTooFarBehindToTakePiecesKeepsThemForItsRepair() {
+        var layer = new StorageLayer(StorageLayer.MEDIUM);
+        SimNode node = layer.node(11);
+        SimNetwork.Rule behind =
+                layer.world.links().drop(sent -> sent.to().equals(node) && sent.carries(ChainMessage.class));
+        for (int batch = 0; batch < 80; batch++) {
+            layer.submitTransfer(0);
+            layer.world.runFor(200);
+        }
+        layer.world.runFor(1000);
+
+        behind.lift();
+        layer.world.allowWaitsOf(15_000);
+        layer.settle(List.of(node));
+
+        assertThat(node.monitor().metric("pieces_repaired")).isPositive();
+        assertThat(requestsOf(node)).isZero();
     }
 
     @ParameterizedTest

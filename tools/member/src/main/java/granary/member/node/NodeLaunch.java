@@ -26,7 +26,7 @@ public final class NodeLaunch {
         NodeIdentity identity = config.files().identityIn(directory);
         Layer layer = identity.self().layer();
         JvmOptions options = preparedOptions();
-        ClassPath classPath = ClassPath.ofNode();
+        ClassPath classPath = UnsignedJars.in(ClassPath.ofNode());
 
         var words = new ArrayList<>(List.of("/usr/bin/env", "CLASSPATH=" + classPath));
         JvmOptions.ENVIRONMENT.forEach((name, value) -> words.add(name + "=" + value));
