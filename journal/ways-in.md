@@ -108,3 +108,60 @@ A wrong guess was that the class cache's profiles delay the optimising compiler 
 
 **The targets for the gateway, TypeScript, `transfer` and the large file are still missed.** The file spends about 3.7 s outside paying, 4 until its first receipt, mostly on marking its pairs, and 3 to 4 on its rows.
 Those steps follow each other, so 5 s needs a design in which marks weigh less.
+
+## A third attempt
+
+The targets were now 15,000 single payments a second, 60,000 in bulks of 100, and 20,000 reads. The work was done on four cores, which also ran the twelve nodes and the callers.
+Rates there say little, so each change was judged by processor time and by what bounds the requests in flight. Each figure is a single run, and runs of one build differed by 10%.
+
+| | Floor | Measured, of the gateway | On its busiest single thread |
+|---|---:|---:|---:|
+| A single payment | about 60 µs | 580 to 650 µs | 25 to 50 µs |
+| A transfer in a bulk of 100 | about 20 µs | 124 µs, or 140 to 165 in the member's own lane | about 15 µs |
+| A read, from 256 callers | about 40 µs | 320 µs | 40 µs |
+
+So on 32 cores the processors are not the limit, and the client's thread is one only near 65,000 transfers or 25,000 reads. **The limit was the number of requests in flight.**
+15,000 payments that each wait 250 ms are 3,750 at once, and a caller could have 2,048. 60,000 in bulks that wait 700 ms are 420 bulks, and it could have 256.
+The old figure for reads came from 16 callers who each waited 2 ms, so it measured that wait. The script now also times 256.
+
+| Change | Why | What it gave by itself |
+|---|---|---|
+| Twice the places for payments and small bulks, within the same 512 MiB | A heap histogram under load showed 15 KiB for a waiting payment, which was charged 128, and 2.6 KiB for a bulk's transfer, which was charged 12. They are now charged 64 and about 6, and a long transaction pays for its length once it is signed | Four cores cannot show it |
+| The gateway's JVM has the vector module | A client that leaves the shortcut checks each signature before it makes a batch. The gateway did so one by one, which was 28% of its profile under overload | Not timed alone |
+| A key in memory signs on the caller's thread | Each signature had a thread and a timer, in case its signer was a device. A bulk waited for about 70 of those in turn | With the next row: 124 to 116 µs in bulks, and 577 to 584 singly, which is within the noise |
+| A token is looked up once in each view of the revocations | It took three HMACs and three reads of RocksDB for a payment, or 4% of the profile | See above |
+| TypeScript's `transfer` has Node's other threads verify its three signatures | Its one thread is the limit | That thread's time fell from 1,230 to 828 µs, and in a disturbed pair from 1,717 to 1,025 |
+
+Not checking the signatures that the process has just made would save more in the own lane. That check stayed, because one false signature voids a batch and suspends the lane.
+What is left of a single payment's profile is flat: the collector has 13%, waking threads 7%, the socket 7%, writing JSON 4%, and the signature 3%.
+
+### Bulks of operations
+
+`POST /v1/operations/bulk` is a second kind of request for the path that bulks of transfers take, so its opening, keys, retries and cancellation are theirs. Each transaction is checked by the code that checks a single one.
+Only the reads differ: accounts come from the reader that a caller's bulks share, by ranges and without their proofs, and holds are read 256 at a time.
+
+- One route for both kinds was rejected. A transfer names no asset and may take a route, and an operation does neither.
+- An opening cannot ask for a free number, since that is found by trying the whole request again.
+- A transaction that can no longer be signed once its bulk has begun stays open, and the caller cancels it. A note that refused it would rest on what only this gateway lacks.
+
+On the four cores, with 256 callers and 100 in a bulk, transfers ran at 8,600 to 10,400 a second, issues at 10,700 and 11,000, trades of two operations at 5,100 and 6,300, and holds and their posts at 4,700.
+A post needs a read of its own hold, which is the next thing to share.
+
+### The large file
+
+`pay` was not changed, apart from its signing. Of 30 s for 240,000 rows on the four cores, 4 went before the check ended, 8.5 until the first row was paid, mostly on marking pairs, and 16 on the rows.
+Checking its own signatures in its own lane was 18% of its processor time. Marks could go lot by lot ahead of the rows, but the ledger would carry as many keys, so that alone will not reach 5 s.
+
+### On 32 cores
+
+`scripts/measure-payers targets` prints these, and `--granary` names the other build.
+
+| | `d21de96e`, each run | After, each run | Target |
+|---|---|---|---:|
+| Singles a second: 2,048 callers; 4,096 | not run | not run | 15,000 |
+| In bulks of 100: 256 callers; 512 | not run | not run | 60,000 |
+| Reads: 16 callers; 256 | not run | not run | 20,000 |
+| Reads' p99 during the bulks | not run | not run | 100 ms |
+| Issues; trades; holds | not run | not run | half of transfers of their weight |
+| TypeScript's `transfer` | not run | not run | 2,000 |
+| `pay` of 240,000 rows | not run | not run | 5 s |
