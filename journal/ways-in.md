@@ -135,6 +135,10 @@ The old figure for reads came from 16 callers who each waited 2 ms, so it measur
 Not checking the signatures that the process has just made would save more in the own lane. That check stayed, because one false signature voids a batch and suspends the lane.
 What is left of a single payment's profile is flat: the collector has 13%, waking threads 7%, the socket 7%, writing JSON 4%, and the signature 3%.
 
+With 4,096 payments in progress the live heap was 147 MiB, against 265 charged. With 509 bulks of 100 it was 146 MiB, against 293.
+Four of `scripts/gateway-crowd`'s floods ran on the four cores, and the modest caller was always served. But under "small trees" `/ready` took 14 s, where 5 are promised.
+Whether the earlier code does the same on four cores is not known: that run ended without a result.
+
 ### Bulks of operations
 
 `POST /v1/operations/bulk` is a second kind of request for the path that bulks of transfers take, so its opening, keys, retries and cancellation are theirs. Each transaction is checked by the code that checks a single one.
