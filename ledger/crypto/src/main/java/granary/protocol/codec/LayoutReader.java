@@ -121,7 +121,10 @@ public final class LayoutReader {
         return end - position;
     }
 
+    /** The optimising compiler inlines no method of an exception's class, so {@link MalformedException#require} would cost every field a call. */
     private void need(int length) {
-        MalformedException.require(length >= 0 && length <= remaining(), "the bytes end too early");
+        if (length < 0 || length > remaining()) {
+            throw new MalformedException("the bytes end too early");
+        }
     }
 }

@@ -31,7 +31,9 @@ public final class LayoutWriter {
     }
 
     public LayoutWriter u8(int value) {
-        MalformedException.require(value >>> 8 == 0, "a number does not fit in one byte");
+        if (value >>> 8 != 0) {
+            throw new MalformedException("a number does not fit in one byte");
+        }
         int at = take(Byte.BYTES);
         buffer[at] = (byte) value;
         return this;
@@ -42,7 +44,9 @@ public final class LayoutWriter {
     }
 
     public LayoutWriter u16(int value) {
-        MalformedException.require(value >>> 16 == 0, "a number does not fit in two bytes");
+        if (value >>> 16 != 0) {
+            throw new MalformedException("a number does not fit in two bytes");
+        }
         int at = take(Short.BYTES);
         SHORTS.set(buffer, at, (short) value);
         return this;

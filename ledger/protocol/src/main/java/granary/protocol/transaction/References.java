@@ -22,11 +22,12 @@ public final class References {
         int bytes = 0;
         for (int at = 0; at < text.length(); ) {
             int point = text.codePointAt(at);
-            MalformedException.require(
-                    !Character.isISOControl(point), "a reference has no line breaks or other control characters");
-            MalformedException.require(
-                    point < Character.MIN_SURROGATE || point > Character.MAX_SURROGATE,
-                    "a reference has half of a surrogate pair, which is no character");
+            if (Character.isISOControl(point)) {
+                throw new MalformedException("a reference has no line breaks or other control characters");
+            }
+            if (point >= Character.MIN_SURROGATE && point <= Character.MAX_SURROGATE) {
+                throw new MalformedException("a reference has half of a surrogate pair, which is no character");
+            }
             bytes += point < 0x80 ? 1 : point < 0x800 ? 2 : point < 0x10000 ? 3 : 4;
             at += Character.charCount(point);
         }
