@@ -12,6 +12,7 @@ import granary.protocol.message.OrderingMessage.Echo;
 import granary.protocol.port.Host;
 import granary.protocol.port.NodeIdentity;
 import java.util.OptionalLong;
+import java.util.function.BooleanSupplier;
 
 /**
  * Decides when to give up on a view: at its deadline, or at once if the leader is absent, has voted to nullify, or is
@@ -46,7 +47,8 @@ final class LeaderFailureDetector {
         this.voteCollector = voteCollector;
     }
 
-    boolean givesUpOn(ViewState viewState, Ancestry tip) {
+    /** @param waitsLonger is asked once the deadline has passed */
+    boolean givesUpOn(ViewState viewState, Ancestry tip, BooleanSupplier waitsLonger) {
         viewState.watchedMillis = Math.min(viewState.watchedMillis, timer.nowMillis());
         viewState.expectedMillis = Math.max(viewState.watchedMillis, schedule.dueFromPeer(tip));
         viewState.dueMillis =
@@ -57,7 +59,7 @@ final class LeaderFailureDetector {
             host.monitor().count("views.cut_short", 1);
             return true;
         }
-        boolean late = timer.hasCome(viewState.dueMillis + deadline.millis());
+        boolean late = timer.hasCome(viewState.dueMillis + deadline.millis()) && !waitsLonger.getAsBoolean();
         if (late) {
             host.monitor().count("views.timed_out", 1);
         }

@@ -164,6 +164,7 @@ public final class Simplex {
                 validator,
                 schedule,
                 failureDetector,
+                new DeadlineGrace(identity.epoch(), timer, voteCollector, coded),
                 probe,
                 backfill,
                 broadcaster,
@@ -348,7 +349,8 @@ public final class Simplex {
         boolean worthAsking = isAhead
                 && viewState.peersAhead.add(sender)
                 && (viewState.peersAhead.size() == 1 || viewState.peersAhead.size() == faults + 1);
-        if (worthAsking || (counted && vote.choice() == Choice.NULLIFY && sender.equals(viewState.leader))) {
+        boolean mayEndWait = sender.equals(viewState.leader) || viewState.graceEndMillis != ViewState.NEVER;
+        if (worthAsking || (counted && vote.choice() == Choice.NULLIFY && mayEndWait)) {
             step();
         }
     }

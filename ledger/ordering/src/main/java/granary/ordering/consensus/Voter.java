@@ -43,6 +43,7 @@ final class Voter {
     private final ProposalValidator validator;
     private final ProposalSchedule schedule;
     private final LeaderFailureDetector failureDetector;
+    private final DeadlineGrace grace;
     private final DelayProbe probe;
     private final BackfillClient backfill;
     private final VoteBroadcaster broadcaster;
@@ -60,6 +61,7 @@ final class Voter {
             ProposalValidator validator,
             ProposalSchedule schedule,
             LeaderFailureDetector failureDetector,
+            DeadlineGrace grace,
             DelayProbe probe,
             BackfillClient backfill,
             VoteBroadcaster broadcaster,
@@ -72,6 +74,7 @@ final class Voter {
         this.validator = validator;
         this.schedule = schedule;
         this.failureDetector = failureDetector;
+        this.grace = grace;
         this.probe = probe;
         this.backfill = backfill;
         this.broadcaster = broadcaster;
@@ -236,7 +239,11 @@ final class Voter {
 
     private void nullifyIfLeaderFailed(ViewState viewState, Ancestry tip) {
         Vote nullify = Vote.toNullify(viewState.view);
-        if (voteSigner.allows(nullify) && failureDetector.givesUpOn(viewState, tip)) {
+        if (voteSigner.allows(nullify)
+                && failureDetector.givesUpOn(
+                        viewState,
+                        tip,
+                        () -> voteSigner.hasCast(Choice.NOTARIZE, viewState.view) && grace.holds(viewState))) {
             collected.giveUpOn(viewState);
             castIn(viewState, nullify);
         }

@@ -51,6 +51,9 @@ public final class ViewState {
     /** When the leader's deadline began to run: when the block was expected, or came if that was earlier. */
     public long dueMillis = NEVER;
 
+    /** Until when this node waits beyond the deadline, for a block for which it has voted. */
+    public long graceEndMillis = NEVER;
+
     /** When this node is to send its latest vote a second time, unless the view has ended. */
     public long earlyVoteResendMillis = NEVER;
 

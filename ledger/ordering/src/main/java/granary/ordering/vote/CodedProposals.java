@@ -103,6 +103,20 @@ public final class CodedProposals {
         }
     }
 
+    /**
+     * Passes on this voter's piece of a late block of any size, unless it has done so. Returns false if this ledger's blocks do not
+     * travel in pieces.
+     */
+    public boolean passOn(ViewState viewState) {
+        if (!isActive || !(viewState.proposal instanceof Proposal proposal)) {
+            return false;
+        }
+        if (viewState.codedBlock == null && !viewState.leader.equals(self)) {
+            relay(viewState, code.cut(proposal).get(self.index()));
+        }
+        return true;
+    }
+
     /** A piece counts only from the orderer that it belongs to, or from the leader if it is this node's own. */
     public void onPiece(NodeId sender, ProposalPiece piece) {
         ViewState viewState = views.near(piece.view()).orElse(null);

@@ -94,7 +94,9 @@ public final class SlowLeader extends ByzantineBehaviour {
         context.told();
         long view = honest.block().header().view();
         long delayMillis = Math.max(0, dueMillis(view) - nowMillis());
-        List<? extends Peer> audience = context.uses(LieVariant.HIDE) ? bareQuorum(view, to) : to;
+        List<? extends Peer> audience = context.variant(view, STALLING) == LieVariant.PART
+                ? justEnoughToRebuild(to)
+                : context.uses(LieVariant.HIDE) ? bareQuorum(view, to) : to;
         boolean ahead = context.uses(LieVariant.AHEAD);
         if (context.lie() == Lie.SLOW_LEADER) {
             Proposal proposal = ahead
@@ -118,6 +120,15 @@ public final class SlowLeader extends ByzantineBehaviour {
             }
         }
         return Forgery.reordered(block.certificate(), kept);
+    }
+
+    /** These honest voters wait beyond the deadline, and the others must rebuild the block from their pieces. */
+    private List<NodeId> justEnoughToRebuild(List<Peer> to) {
+        return context.genesis().ordering().nodes().stream()
+                .filter(node -> !context.isAccomplice(node))
+                .limit(context.genesis().ordering().faults() + 1L)
+                .filter(to::contains)
+                .toList();
     }
 
     /** With its own vote these make a quorum. */

@@ -106,7 +106,8 @@ public enum Lie {
             case HOARD -> List.of(LieVariant.THIN, LieVariant.ONE_SHORT, LieVariant.POSTDATED);
             case CENSOR -> List.of(LieVariant.EMPTY, LieVariant.JUNK, LieVariant.AHEAD);
             case SLOW_LEADER -> List.of(LieVariant.LATE, LieVariant.AHEAD, LieVariant.HIDE);
-            case STALL -> List.of(LieVariant.LATE, LieVariant.AHEAD, LieVariant.HIDE, LieVariant.TIMEOUT);
+            case STALL ->
+                List.of(LieVariant.LATE, LieVariant.AHEAD, LieVariant.HIDE, LieVariant.TIMEOUT, LieVariant.PART);
             case UNCERTIFIED ->
                 List.of(
                         LieVariant.NO_SIGNATURES,
