@@ -2,6 +2,7 @@ package granary.execution;
 
 import granary.execution.chain.LogServer;
 import granary.execution.chain.RecoveryRounds;
+import granary.execution.prune.TransactionServer;
 import granary.execution.serve.EarlyWatches;
 import granary.execution.serve.OperatorRequestHandler;
 import granary.protocol.genesis.ClientId;
@@ -19,6 +20,7 @@ record ClientRouter(
         Monitor monitor,
         EarlyWatches earlyWatches,
         OperatorRequestHandler operators,
+        TransactionServer transactions,
         LogServer logServer,
         RecoveryRounds recovery,
         Supplier<Optional<Replica>> replica) {
@@ -43,6 +45,7 @@ record ClientRouter(
                 withReplica(current -> current.clients().leaves(client, request));
             case ClientMessage.IndexRequest request ->
                 withReplica(current -> current.indexServer().ask(client, request));
+            case ClientMessage.TransactionsRequest request -> transactions.ask(client, request);
             case OperatorMessage.RootsRequest request -> operators.roots(client, request);
             case OperatorMessage.StopRequest request -> recovery.onStop(client, request);
             case OperatorMessage.AdoptRequest request -> recovery.onAdopt(client, request);

@@ -111,6 +111,7 @@ public final class ExecutionNode implements NodeMachine {
             withReplica(this::tick);
             parts.supply.tick(replica != null && replica.isAtTip());
             parts.announcer.tick();
+            parts.transactions.tick();
             parts.pruner.tick(replica != null && replica.isAtTip());
             parts.history.tick(replica);
         });
@@ -122,6 +123,7 @@ public final class ExecutionNode implements NodeMachine {
         parts.archivers.enter(next.epoch());
         parts.announcer.enter(next);
         parts.pruner.enter(next);
+        parts.transactions.enter(next.verifier());
 
         if (hasLeft()) {
             parts.chain.leave();

@@ -12,6 +12,7 @@ import granary.execution.ledger.Ledger;
 import granary.execution.prune.ArchiveAnnouncer;
 import granary.execution.prune.ArchiverNotices;
 import granary.execution.prune.HistoryPruner;
+import granary.execution.prune.TransactionServer;
 import granary.execution.serve.EarlyWatches;
 import granary.execution.serve.OperatorRequestHandler;
 import granary.execution.supply.ExecutionQueue;
@@ -61,6 +62,7 @@ final class ExecutorParts {
     final ArchiverNotices archivers;
     final ArchiveAnnouncer announcer;
     final HistoryPruner pruner;
+    final TransactionServer transactions;
 
     ExecutorParts(
             NodeIdentity identity,
@@ -107,6 +109,7 @@ final class ExecutorParts {
         announcer = new ArchiveAnnouncer(
                 identity, host, archive, index, history.stores().closed(), events::isVerified);
         pruner = new HistoryPruner(identity, host, history.stores(), archivers, stateSyncClient::stopBackfill);
+        transactions = new TransactionServer(verifier, host, chain.closedLog());
         var operators = new OperatorRequestHandler(host, archive, evidenceStore);
         reports = new ExecutionReporter(epoch, host);
         voidBatches = new VoidBatchReporter(epoch, host.network());
@@ -135,8 +138,10 @@ final class ExecutorParts {
                 history.repair(),
                 voidBatches,
                 archivers,
+                transactions,
                 running);
-        clients = new ClientRouter(host.monitor(), earlyWatches, operators, chain.server(), chain.recovery(), running);
+        clients = new ClientRouter(
+                host.monitor(), earlyWatches, operators, transactions, chain.server(), chain.recovery(), running);
         ledgerStatus = new LedgerStatus(follower, archive, index, stateSyncClient, repair);
     }
 }

@@ -6,6 +6,7 @@ import granary.execution.catchup.HistoryRepair;
 import granary.execution.catchup.StateSyncClient;
 import granary.execution.chain.EchoedChain;
 import granary.execution.prune.ArchiverNotices;
+import granary.execution.prune.TransactionServer;
 import granary.execution.supply.ExecutionQueue;
 import granary.protocol.crypto.SignatureScheme;
 import granary.protocol.genesis.Guest;
@@ -36,6 +37,7 @@ record NodeRouter(
         FileRepair fileRepair,
         VoidBatchReporter voidBatches,
         ArchiverNotices archivers,
+        TransactionServer transactions,
         Supplier<Optional<Replica>> replica) {
     void route(Peer sender, Message message) {
         switch (sender) {
@@ -104,6 +106,7 @@ record NodeRouter(
     private void onPieces(Peer holder, StorageMessage.PiecesAnswer pieces) {
         supply.receive(holder, pieces);
         repair.receive(holder, pieces);
+        transactions.receive(holder, pieces);
         if (pieces instanceof StorageMessage.ShardPart part) {
             chain.receive(holder, part);
         }

@@ -247,6 +247,8 @@ public final class Samples {
                 new ClientMessage.Submit(7, List.of(ALONE.bytes(), Bytes.EMPTY)),
                 new ClientMessage.SubmitReply(ClientMessage.SubmitReply.Intent.BEST_EFFORT, List.of(7L, 9L), 3, true),
                 new ClientMessage.Watch(List.of(ALONE.key())),
+                new ClientMessage.TransactionsRequest(9, List.of(ALONE.key())),
+                new ClientMessage.Transactions(List.of(ALONE.bytes())),
                 new ClientMessage.Outcomes(
                         SEAL, List.of(new ClientMessage.BlockResults(RECEIPT.block(), List.of(RECEIPT.proven())))),
                 new ClientMessage.Absent(signed(

@@ -2,6 +2,7 @@ package granary.gateway.watch;
 
 import granary.protocol.batch.Piece;
 import granary.protocol.certificate.CertifiedBatch;
+import granary.protocol.chain.BlockHeader;
 import granary.protocol.crypto.Signer;
 import granary.protocol.follow.PieceFetcher;
 import granary.protocol.genesis.Epoch;
@@ -23,6 +24,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +38,13 @@ final class BatchSource {
     private @Nullable HostedClient<FetchMachine> fetcher;
     private boolean closed;
 
-    private record FetchMachine(Verifier first, PieceFetcher pieces) implements Machine {
+    /** @param block orders the batch that is being fetched, and so finds it in the packs if its paths have been pruned */
+    private record FetchMachine(Verifier first, PieceFetcher pieces, AtomicReference<@Nullable BlockHeader> block)
+            implements Machine {
+        FetchMachine {
+            pieces.readPacks(_ -> block.get());
+        }
+
         @Override
         public void start() {}
 
@@ -54,7 +62,7 @@ final class BatchSource {
 
         @Override
         public void receive(Peer sender, Message message) {
-            if (message instanceof StorageMessage.Pieces answer) {
+            if (message instanceof StorageMessage.PiecesAnswer answer) {
                 pieces.receive(sender, answer);
             }
         }
@@ -70,8 +78,9 @@ final class BatchSource {
      * Returns an empty list if the batch is void, and no list if its pieces did not come in time. The caller has
      * checked the availability certificate.
      */
-    Optional<List<Transaction>> transactions(CertifiedBatch batch, Duration timeout) throws InterruptedException {
-        return pieces(batch, timeout)
+    Optional<List<Transaction>> transactions(BlockHeader block, CertifiedBatch batch, Duration timeout)
+            throws InterruptedException {
+        return pieces(block, batch, timeout)
                 .map(pieces -> directory.get().verifier().batches().batch(batch.header(), pieces)
                                 instanceof Verified<List<Transaction>> sound
                         ? sound.value()
@@ -86,7 +95,8 @@ final class BatchSource {
     }
 
     /** Fetches run one at a time, because a second fetch of the same batch would replace the first. */
-    private Optional<List<Verified<Piece>>> pieces(CertifiedBatch batch, Duration timeout) throws InterruptedException {
+    private Optional<List<Verified<Piece>>> pieces(BlockHeader block, CertifiedBatch batch, Duration timeout)
+            throws InterruptedException {
         HostedClient<FetchMachine> hosted = dialed();
         var gathered =
                 new CompletableFuture<List<Verified<Piece>>>().orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS);
@@ -94,7 +104,10 @@ final class BatchSource {
             return Optional.empty();
         }
         try {
-            hosted.post(machine -> machine.pieces.fetch(batch, gathered::complete));
+            hosted.post(machine -> {
+                machine.block.set(block);
+                machine.pieces.fetch(batch, gathered::complete);
+            });
             return OptionalReplies.await(gathered);
         } finally {
             hosted.post(machine -> machine.pieces.cancel(batch.id()));
@@ -112,7 +125,8 @@ final class BatchSource {
                     DirectorySource.of(known),
                     clientKey,
                     node -> node.layer() == Layer.STORAGE,
-                    host -> new FetchMachine(known.verifier(), new PieceFetcher(known.verifier(), host)));
+                    host -> new FetchMachine(
+                            known.verifier(), new PieceFetcher(known.verifier(), host), new AtomicReference<>()));
         }
         return fetcher;
     }

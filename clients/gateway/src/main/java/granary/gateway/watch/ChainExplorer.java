@@ -177,7 +177,7 @@ public final class ChainExplorer {
 
     private ChainSegment segment(long height, long deadlineNanos) throws InterruptedException, TimeoutException {
         return blocks.from(height, left(deadlineNanos))
-                .orElseThrow(() -> new TimeoutException("no orderer supplied block " + height));
+                .orElseThrow(() -> new TimeoutException("no node supplied block " + height));
     }
 
     private Batch rebuild(FinalBlock block, int index, long deadlineNanos)
@@ -187,7 +187,10 @@ public final class ChainExplorer {
         }
         return new Batch(
                 index,
-                batches.transactions(block.block.certificate().certified().get(index), left(deadlineNanos))
+                batches.transactions(
+                                block.block.header(),
+                                block.block.certificate().certified().get(index),
+                                left(deadlineNanos))
                         .orElseThrow(
                                 () -> new TimeoutException("too few storage nodes supplied a piece of the batch")));
     }

@@ -48,7 +48,8 @@ final class LatencySampler {
                 .storage()
                 .certificate(block.certificate())
                 .holds()) {
-            batches.transactions(chosen, TIMEOUT).ifPresent(batch -> chain.sampled(block.height(), idTimes(batch)));
+            batches.transactions(block.header(), chosen, TIMEOUT)
+                    .ifPresent(batch -> chain.sampled(block.height(), idTimes(batch)));
         }
     }
 

@@ -4,7 +4,9 @@ import granary.client.NodeQueries;
 import granary.protocol.crypto.Signer;
 import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.Layer;
+import granary.protocol.genesis.NodeId;
 import granary.protocol.membership.Directory;
+import granary.protocol.stripe.StripeReader;
 import granary.protocol.verify.Verifier;
 import granary.runtime.ClientRuntime;
 import granary.runtime.DirectorySource;
@@ -14,6 +16,7 @@ import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -55,11 +58,13 @@ public final class NetworkMonitor {
         epoch = verifier.epoch();
         operator = OperatorClient.connect(runtime, DirectorySource.of(directory.get()), clientKey);
         statusPoller = new NodeStatusPoller(epoch, operator, chain);
+        List<NodeId> sources = sourcesOfBlocks(epoch);
         blocks = new BlockSource(
                 runtime,
                 directory.get(),
                 clientKey,
-                new RoundRobin(epoch.ordering().nodes(), statusPoller::seemsToWork));
+                sources::contains,
+                new RoundRobin(sources, statusPoller::seemsToWork));
         batches = new BatchSource(runtime, directory, clientKey);
         var queries = new NodeQueries(operator, verifier);
         explorer = new ChainExplorer(queries, chain, new SegmentSearch(verifier, new PacedRequests(blocks)), batches);
@@ -128,5 +133,18 @@ public final class NetworkMonitor {
                         e);
             }
         });
+    }
+
+    /** Once orderers may have pruned, every other turn goes to an archiver. */
+    private static List<NodeId> sourcesOfBlocks(Epoch epoch) {
+        List<NodeId> orderers = epoch.ordering().nodes();
+        List<NodeId> archivers = OldTransactions.archiversOf(epoch);
+        return StripeReader.prunableAfterMillis(epoch).isEmpty()
+                ? orderers
+                : IntStream.range(0, Math.max(orderers.size(), archivers.size()))
+                        .boxed()
+                        .flatMap(turn ->
+                                Stream.of(orderers.get(turn % orderers.size()), archivers.get(turn % archivers.size())))
+                        .toList();
     }
 }

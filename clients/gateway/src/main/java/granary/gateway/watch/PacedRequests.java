@@ -21,7 +21,7 @@ final class PacedRequests implements SegmentSearch.Orderers {
 
     interface Sender {
         /** Asks the next orderer in turn, whose answer completes the future unless that is done. */
-        void sendToNext(ChainMessage request, Predicate<Message> isAnswer, CompletableFuture<Message> answer);
+        void sendToNext(Message request, Predicate<Message> isAnswer, CompletableFuture<Message> answer);
     }
 
     private final Sender sender;

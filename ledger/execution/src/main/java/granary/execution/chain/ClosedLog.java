@@ -1,10 +1,12 @@
 package granary.execution.chain;
 
+import granary.protocol.chain.Block;
 import granary.protocol.chain.BlockHeader;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.rows.ClosedChain;
 import granary.protocol.rows.VolumeLayout;
 import java.util.Optional;
+import java.util.function.Supplier;
 
 /** Lets the block log's confirmed volumes be filed, and takes the blocks that a file has lost as the log's gap. */
 public final class ClosedLog implements ClosedChain.Owner {
@@ -30,6 +32,12 @@ public final class ClosedLog implements ClosedChain.Owner {
     /** Returns whether the floor has moved there. Blocks that it uncovers are fetched again. */
     public boolean moveFloor(long height) {
         return log.moveFloor(height);
+    }
+
+    /** Returns a task that reads the block of that height, if the log has it and it is confirmed. */
+    public Supplier<Optional<Block>> confirmedBlock(long height) {
+        StoredLog stored = log.stored();
+        return log.isConfirmed(height) ? () -> Optional.ofNullable(stored.block(height)) : Optional::empty;
     }
 
     public long missingBlocks() {

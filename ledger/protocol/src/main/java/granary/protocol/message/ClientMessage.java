@@ -196,6 +196,25 @@ public sealed interface ClientMessage extends Message {
     /** The executor keeps no index, lacks some of the entries that were asked for, or has too many of the member's requests. */
     record NotIndexed(long request) implements IndexReply {}
 
+    /** Asks an executor for transactions that have results at this height. One that lacks the block, or is busy, does not answer. */
+    record TransactionsRequest(long height, List<TransactionKey> keys) implements ClientMessage {
+        public static final int MAX_KEYS = 256;
+
+        public TransactionsRequest {
+            keys = List.copyOf(keys);
+            MalformedException.require(
+                    height > 0 && !keys.isEmpty() && keys.size() <= MAX_KEYS, "no such transactions can be asked for");
+        }
+    }
+
+    /** Has a transaction for each key of a request, in its order. */
+    record Transactions(List<Bytes> transactions) implements ClientMessage {
+        public Transactions {
+            transactions = List.copyOf(transactions);
+            MalformedException.require(transactions.size() <= TransactionsRequest.MAX_KEYS, "too many transactions");
+        }
+    }
+
     /** Asks an executor for a page of refusals. One that lacks those blocks, or is busy, does not answer. */
     record RefusalsRequest(long request, RefusalQuery query) implements ClientMessage {}
 

@@ -15,6 +15,7 @@ import granary.protocol.genesis.Principal;
 import granary.protocol.genesis.ProtocolVersions;
 import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionBody;
+import granary.protocol.transaction.TransactionKey;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -75,6 +76,22 @@ public final class BatchVerifier {
                         ? Verified.unless(faultIn(List.of(transaction.value()), hints), transaction.value())
                         : verdict)
                 .toList();
+    }
+
+    /** Checks that these are the transactions with those keys, in that order, and that their signatures are true. */
+    public Verdict<List<Transaction>> transactionsWith(List<TransactionKey> keys, List<Bytes> offered) {
+        var parsed = new ArrayList<Transaction>();
+        for (Bytes bytes : offered) {
+            if (parsed.size() == keys.size()
+                    || !(parseOne(bytes) instanceof Verified<Transaction> one)
+                    || !one.value().key().equals(keys.get(parsed.size()))) {
+                return new Rejected<>(Fault.BAD_PROOF);
+            }
+            parsed.add(one.value());
+        }
+        return Verified.unless(
+                parsed.size() < keys.size() ? Fault.BAD_PROOF : faultIn(parsed, new LayoutWriter()),
+                List.copyOf(parsed));
     }
 
     /** Checks a piece against the root. Whether its index is the expected one is for the caller to say. */

@@ -33,6 +33,8 @@ import granary.protocol.message.ClientMessage.Span;
 import granary.protocol.message.ClientMessage.SpanRequest;
 import granary.protocol.message.ClientMessage.Submit;
 import granary.protocol.message.ClientMessage.SubmitReply;
+import granary.protocol.message.ClientMessage.Transactions;
+import granary.protocol.message.ClientMessage.TransactionsRequest;
 import granary.protocol.message.ClientMessage.Watch;
 import granary.protocol.register.LeafRange;
 import granary.protocol.register.ProvenRecords;
@@ -114,6 +116,15 @@ final class ClientWire {
             case Listed listed -> out.setListed(ListWire.encode(listed));
             case LeavesRequest request -> out.setLeavesRequest(ListWire.encode(request));
             case Leaves leaves -> out.setLeaves(ListWire.encode(leaves));
+            case TransactionsRequest(var height, var keys) ->
+                out.setTransactionsRequest(Client.TransactionsRequest.newBuilder()
+                        .setHeight(height)
+                        .addAllKeys(ProtobufFields.packAll(keys)));
+            case Transactions(var transactions) ->
+                out.setTransactions(Client.Transactions.newBuilder()
+                        .addAllTransactions(transactions.stream()
+                                .map(ProtobufFields::packBytes)
+                                .toList()));
             case NotIndexed(var request) -> out.setNotIndexed(request);
             case RefusalsRequest(var request, var query) ->
                 out.setRefusalsRequest(
@@ -178,6 +189,14 @@ final class ClientWire {
             case LISTED -> ListWire.decode(in.getListed());
             case LEAVES_REQUEST -> ListWire.decode(in.getLeavesRequest());
             case LEAVES -> ListWire.decode(in.getLeaves());
+            case TRANSACTIONS_REQUEST ->
+                new TransactionsRequest(
+                        in.getTransactionsRequest().getHeight(),
+                        ProtobufFields.unpackAll(in.getTransactionsRequest().getKeysList(), TransactionKey::read));
+            case TRANSACTIONS ->
+                new Transactions(in.getTransactions().getTransactionsList().stream()
+                        .map(ProtobufFields::unpackBytes)
+                        .toList());
             case NOT_INDEXED -> new NotIndexed(in.getNotIndexed());
             case REFUSALS_REQUEST ->
                 new RefusalsRequest(

@@ -90,8 +90,9 @@ public record Direction(End from, End to) {
         return switch (envelope.getClient().getKindCase()) {
             case SUBMIT -> to != End.ORDERER;
             case SUBMIT_REPLY -> is(End.HOLDER, End.MEMBER);
-            case WATCH, LIST_REQUEST, LEAVES_REQUEST -> is(End.MEMBER, End.EXECUTOR);
-            case OUTCOMES, FOUND, FEED, CHAIN, REFUSALS, KEY_USES, SPAN, LISTED, LEAVES -> is(End.EXECUTOR, End.MEMBER);
+            case WATCH, LIST_REQUEST, LEAVES_REQUEST, TRANSACTIONS_REQUEST -> is(End.MEMBER, End.EXECUTOR);
+            case OUTCOMES, FOUND, FEED, CHAIN, REFUSALS, KEY_USES, SPAN, LISTED, LEAVES, TRANSACTIONS ->
+                is(End.EXECUTOR, End.MEMBER);
             case READ, LOOKUP, FEED_REQUEST, CHAIN_REQUEST, REFUSALS_REQUEST, KEY_LOG_REQUEST, SPAN_REQUEST -> true;
             case ABSENT, DISPLACED, NOT_INDEXED, KIND_NOT_SET -> true;
         };

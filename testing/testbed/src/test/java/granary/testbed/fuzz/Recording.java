@@ -210,6 +210,9 @@ final class Recording implements Observer {
                 new MembershipMessage.EpochRequest(1),
                 new MembershipMessage.EpochConfirmed(1),
                 new ClientMessage.NotIndexed(1),
+                new ClientMessage.TransactionsRequest(
+                        1, last(ClientMessage.Watch.class).keys().subList(0, 1)),
+                new ClientMessage.Transactions(List.of(Bytes.EMPTY)),
                 new OperatorMessage.StateRequest(),
                 new OperatorMessage.OwnState(NodeStatus.State.READY, true),
                 new OperatorMessage.Records(

@@ -6,14 +6,20 @@ import static granary.testbed.sim.epochs.Boundaries.total;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import granary.client.answer.Answer;
+import granary.protocol.codec.Bytes;
 import granary.protocol.genesis.Pruning;
+import granary.protocol.message.ClientMessage.Transactions;
+import granary.protocol.message.ClientMessage.TransactionsRequest;
 import granary.protocol.message.ExecutionMessage.Chunk;
 import granary.protocol.message.NodeStatus;
 import granary.protocol.port.ImmutableFiles.Name;
 import granary.protocol.statement.FeedPage;
 import granary.protocol.transaction.Transaction;
+import granary.protocol.transaction.TransactionKey;
+import granary.protocol.verify.BatchVerifier;
 import granary.testbed.byzantine.plan.Lie;
 import granary.testbed.sim.NetworkSize;
+import granary.testbed.sim.ScriptedMachine;
 import granary.testbed.sim.SimAdversary;
 import granary.testbed.sim.SimAmendment;
 import granary.testbed.sim.SimNode;
@@ -70,6 +76,29 @@ class ArchiversTest {
 
         assertOriginalAnswers();
         assertThat(total(ledger.execution(), "history.searches")).isPositive();
+    }
+
+    @Test
+    void anArchiverHandsOutOneOldTransactionAndOnlyTheTrueOnePasses() {
+        foundAndPrune(NetworkSize.SMALL, 2);
+        ScriptedMachine gateway = world.scriptedClient(0);
+        world.runFor(1000);
+        List<TransactionKey> keys = List.of(early.key());
+
+        gateway.send(NodeId.execution(0), new TransactionsRequest(earlyHeight, List.of(neverSent.key())));
+        gateway.send(NodeId.execution(0), new TransactionsRequest(1L << 40, keys));
+        gateway.send(NodeId.execution(2), new TransactionsRequest(earlyHeight, keys));
+        gateway.send(NodeId.execution(1), new TransactionsRequest(earlyHeight, keys));
+        world.runFor(5000);
+
+        assertThat(gateway.received(Transactions.class)).containsExactly(new Transactions(List.of(early.bytes())));
+        byte[] missigned = early.bytes().array().clone();
+        missigned[missigned.length - 10] ^= 1;
+        BatchVerifier verifier = world.verifier().batches();
+        assertThat(verifier.transactionsWith(keys, List.of(early.bytes())).holds())
+                .isTrue();
+        assertThat(List.of(List.of(displaced.bytes()), List.of(Bytes.wrap(missigned)), List.<Bytes>of()))
+                .noneMatch(offered -> verifier.transactionsWith(keys, offered).holds());
     }
 
     @Test
