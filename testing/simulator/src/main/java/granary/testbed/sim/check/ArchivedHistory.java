@@ -8,6 +8,7 @@ import granary.protocol.message.Message;
 import granary.protocol.port.ImmutableFiles.Name;
 import granary.protocol.volume.FileFloors;
 import granary.testbed.sim.Observer;
+import granary.testbed.sim.SimMessage;
 import granary.testbed.sim.SimNode;
 import granary.testbed.sim.SimProcess;
 import granary.testbed.sim.SimWorld;
@@ -38,14 +39,19 @@ final class ArchivedHistory implements Observer {
 
     @Override
     public void sent(SimProcess from, Collection<? extends Peer> to, Message message) {
-        if (message instanceof Archived notice && from instanceof SimNode node) {
+        if (message instanceof Archived notice && from instanceof SimNode node && node.isHonest()) {
+            checkHolds(node, notice.volumes());
+        }
+    }
+
+    /** A liar's words may be changed on their way, so they count as they arrive. */
+    @Override
+    public void delivered(SimMessage envelope) {
+        if (envelope.message() instanceof Archived notice && envelope.from() instanceof SimNode node) {
             if (mostVouched.isEmpty()) {
                 world.after(POLL_MILLIS, this::poll);
             }
-            mostVouched.merge(new Archiver(node.epoch().number(), node.id().index()), notice.volumes(), Math::max);
-            if (node.isHonest()) {
-                checkHolds(node, notice.volumes());
-            }
+            mostVouched.merge(new Archiver(envelope.epoch(), node.id().index()), notice.volumes(), Math::max);
         }
     }
 

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import granary.client.answer.Answer;
 import granary.protocol.codec.Bytes;
+import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Pruning;
 import granary.protocol.message.ClientMessage.Transactions;
 import granary.protocol.message.ClientMessage.TransactionsRequest;
