@@ -1,5 +1,8 @@
 package granary.runtime;
 
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.time.Duration;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
@@ -26,15 +29,23 @@ public final class HeapPages {
     private static final int MADV_POPULATE_WRITE = 23;
 
     /** Other threads can change no mapping during a call, so each is short. */
-    private static final long BYTES_PER_CALL = 4 << 20;
+    private static final long BYTES_PER_CALL = 2 << 20;
+
+    /** A starting JVM changes mappings all the time, so this waits for the node to be ready, for at most so many polls. */
+    private static final int MOST_POLLS = 120;
+
+    private static final Duration POLL = Duration.ofMillis(250);
 
     record Range(long start, long end) {}
 
     private HeapPages() {}
 
-    static void touchIfAsked() {
+    static void touchIfAsked(BooleanSupplier isReady) {
         if (Boolean.getBoolean(TOUCH_PROPERTY)) {
             Thread.ofPlatform().name("heap-pages").daemon().start(() -> {
+                for (int polls = 0; polls < MOST_POLLS && !isReady.getAsBoolean(); polls++) {
+                    LockSupport.parkNanos(POLL.toNanos());
+                }
                 if (!touch()) {
                     LOG.info("The heap's memory is taken only when it is first used, which may slow the first burst");
                 }
@@ -42,7 +53,7 @@ public final class HeapPages {
         }
     }
 
-    /** The young generation lies at the top, and is needed first. Returns whether all of the heap was reached. */
+    /** The old generation grows from the bottom. Returns whether all of the heap was reached. */
     private static boolean touch() {
         Optional<Range> heap;
         try {
@@ -56,8 +67,8 @@ public final class HeapPages {
         if (heap.isEmpty() || !madvise.exists()) {
             return false;
         }
-        for (long end = heap.get().end; end > heap.get().start; end -= BYTES_PER_CALL) {
-            long start = Math.max(heap.get().start, end - BYTES_PER_CALL);
+        for (long start = heap.get().start; start < heap.get().end; start += BYTES_PER_CALL) {
+            long end = Math.min(heap.get().end, start + BYTES_PER_CALL);
             if ((int) madvise.call(start, end - start, MADV_POPULATE_WRITE) != 0) {
                 return false;
             }

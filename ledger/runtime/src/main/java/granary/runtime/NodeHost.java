@@ -1,5 +1,6 @@
 package granary.runtime;
 
+import granary.protocol.message.NodeStatus;
 import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Role;
@@ -180,6 +181,10 @@ public final class NodeHost implements AutoCloseable {
         } catch (DiskFailedException e) {
             throw new SetupException(String.valueOf(e.getMessage()), e);
         }
+    }
+
+    boolean isReady() {
+        return dispatcher.lastStatus().state() == NodeStatus.State.READY;
     }
 
     Epoch epoch() {

@@ -57,7 +57,6 @@ public final class NodeProcess {
         NodeId self = identity.self();
         if (self.layer() == Layer.EXECUTION) {
             SignatureWarmUp.startEagerly();
-            HeapPages.touchIfAsked();
         }
         NodeHost host;
         try {
@@ -85,6 +84,7 @@ public final class NodeProcess {
             Runtime.getRuntime().halt(0);
         }));
         host.serveOperator(operatorAddress);
+        HeapPages.touchIfAsked(host::isReady);
         SignatureWarmUp.startOnce(
                 () -> self.layer() != Layer.STORAGE || host.epoch().hasLane(self));
         LOG.info(
