@@ -1,8 +1,5 @@
 package granary.runtime;
 
-import java.util.concurrent.locks.LockSupport;
-import java.util.function.BooleanSupplier;
-import java.time.Duration;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
@@ -10,8 +7,11 @@ import granary.runtime.disk.CFunction;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -1,12 +1,12 @@
 package granary.runtime;
 
-import granary.protocol.message.NodeStatus;
 import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Role;
 import granary.protocol.genesis.Seat;
 import granary.protocol.membership.Directory;
 import granary.protocol.membership.DiskMembership;
+import granary.protocol.message.NodeStatus;
 import granary.protocol.port.Disk;
 import granary.protocol.port.DiskDamagedException;
 import granary.protocol.port.DiskHeader;

@@ -9,6 +9,7 @@ import granary.protocol.port.Host;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -24,8 +25,14 @@ final class ForwarderChoice {
     /** A forwarder's piece that comes in time makes up for one part in so many of a missed one. */
     private static final int HITS_PER_MISS = 4;
 
-    /** A forwarder is replaced once it has missed so many batches, which others forwarded, without making up for them. */
+    /** A forwarder is replaced once it has missed so many batches, which most others forwarded, without making up for them. */
     private static final int MAX_MISSES = 3;
+
+    /** A forwarder that has sent nothing for this long also answers for the batches that only a few others forwarded. */
+    private static final long SILENT_MILLIS = 2000;
+
+    /** A forwarder that failed by sending nothing at all is tried again as late as one that has failed so many times. */
+    private static final int FAILURES_PER_SILENCE = 4;
 
     /** The pieces of unordered batches whose arrival is remembered for each forwarder. */
     private static final int MAX_ARRIVALS_EACH = 1024;
@@ -37,16 +44,21 @@ final class ForwarderChoice {
         /** It answers for the batches whose first piece came after this time. */
         long dueMillis = Long.MAX_VALUE;
 
+        /** When its last piece came, or else when it was told. */
+        long heardMillis;
+
         int owedHits;
+        boolean hasServed;
     }
 
     private final Host host;
     private final int count;
     private final Map<NodeId, Forwarder> chosen = new LinkedHashMap<>();
 
-    /** The other holders, in the order in which they will be tried. */
+    /** The other holders, in the order in which those that have failed equally often will be tried. */
     private final List<NodeId> reserve = new ArrayList<>();
 
+    private final Map<NodeId, Integer> failures = new HashMap<>();
     private final Map<NodeId, Boolean> told = new HashMap<>();
     private Epoch epoch;
     private int nextReminded;
@@ -80,6 +92,7 @@ final class ForwarderChoice {
     void enter(Epoch next) {
         epoch = next;
         told.clear();
+        failures.clear();
     }
 
     /** The holder may have restarted, or only now have entered this epoch. */
@@ -91,6 +104,7 @@ final class ForwarderChoice {
     void onPiece(NodeId holder, Hash batch) {
         Forwarder forwarder = chosen.get(holder);
         if (forwarder != null) {
+            forwarder.heardMillis = host.clock().steadyMillis();
             forwarder.arrivedMillis.putIfAbsent(batch, host.clock().steadyMillis());
             if (forwarder.arrivedMillis.size() > MAX_ARRIVALS_EACH) {
                 forwarder.arrivedMillis.pollFirstEntry();
@@ -98,7 +112,7 @@ final class ForwarderChoice {
         }
     }
 
-    /** A batch that nobody forwarded is held against nobody. */
+    /** A disperser can keep a batch from a third of the holders, and a flood can delay more. So a batch that few forwarded says little of the others. */
     void onOrdered(Hash batch) {
         long firstMillis = Long.MAX_VALUE;
         var missed = new ArrayList<Forwarder>();
@@ -109,10 +123,12 @@ final class ForwarderChoice {
             } else {
                 firstMillis = Math.min(firstMillis, arrivedMillis);
                 forwarder.owedHits = Math.max(0, forwarder.owedHits - 1);
+                forwarder.hasServed = true;
             }
         }
         for (Forwarder forwarder : missed) {
-            if (firstMillis < Long.MAX_VALUE && firstMillis > forwarder.dueMillis) {
+            boolean standsOut = 2 * missed.size() < count || firstMillis - forwarder.heardMillis >= SILENT_MILLIS;
+            if (firstMillis < Long.MAX_VALUE && firstMillis > forwarder.dueMillis && standsOut) {
                 forwarder.owedHits += HITS_PER_MISS;
             }
         }
@@ -131,8 +147,10 @@ final class ForwarderChoice {
         boolean isLinkFull = 2 * late.stream().filter(chosen::containsKey).count() > count;
         new LinkedHashMap<>(chosen).forEach((holder, forwarder) -> {
             boolean isSlow = forwarder.owedHits >= MAX_MISSES * HITS_PER_MISS || late.contains(holder);
-            if (!host.network().isConnected(holder) || (isSlow && !isLinkFull)) {
-                replace(holder, late);
+            if (!host.network().isConnected(holder)) {
+                replace(holder, 0, late);
+            } else if (isSlow && !isLinkFull) {
+                replace(holder, forwarder.hasServed ? 1 : FAILURES_PER_SILENCE, late);
             }
         });
         List<NodeId> holders = epoch.storage().nodes();
@@ -144,11 +162,12 @@ final class ForwarderChoice {
     }
 
     /** While no other holder is linked, the failed one stays. */
-    private void replace(NodeId failed, Collection<NodeId> late) {
+    private void replace(NodeId failed, int asFailures, Collection<NodeId> late) {
         reserve.stream()
                 .filter(holder -> host.network().isConnected(holder) && !late.contains(holder))
-                .findFirst()
+                .min(Comparator.comparingInt(holder -> failures.getOrDefault(holder, 0)))
                 .ifPresent(next -> {
+                    failures.merge(failed, asFailures, Integer::sum);
                     host.monitor().count("forwarders_replaced", 1);
                     reserve.remove(next);
                     reserve.add(failed);
@@ -170,6 +189,7 @@ final class ForwarderChoice {
         Forwarder forwarder = chosen.get(holder);
         if (isNews && forwarder != null) {
             forwarder.owedHits = 0;
+            forwarder.heardMillis = host.clock().steadyMillis();
             forwarder.dueMillis =
                     wanted ? host.clock().steadyMillis() + epoch.timing().receiptDeadlineMillis() : Long.MAX_VALUE;
         }
