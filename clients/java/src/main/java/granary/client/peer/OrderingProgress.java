@@ -39,6 +39,8 @@ public final class OrderingProgress {
     private long quorumSinceMillis = Long.MAX_VALUE;
     private long overloadConfirmedMillis = LedgerClock.NEVER;
     private long lagConfirmedMillis = LedgerClock.NEVER;
+    private long stumbledMillis = LedgerClock.NEVER;
+    private long workDueMillis = LedgerClock.NEVER;
     private long reachMillis = LedgerClock.NEVER;
 
     /** When the newest seal would have come, had its block waited for nothing. */
@@ -81,6 +83,7 @@ public final class OrderingProgress {
         boolean heldBack = !prompt && dueMillis < (worked ? resumedMillis : Math.max(resumedMillis, workHeardMillis));
         if (worked) {
             workHeardMillis = nowMillis;
+            workDueMillis = dueMillis;
             workLagMillis = prompt ? 0 : lagMillis;
         }
         queueMillis = !prompt && (worked || heldBack) ? lagMillis : 0;
@@ -90,6 +93,10 @@ public final class OrderingProgress {
         // One empty block follows the last work. More that come late are the mark of stalling leaders.
         boolean mayBeLast = !worked && !heldBack && (onTime || lastWorked || nowMillis >= idleFromMillis);
         idleFromMillis = wasIdle ? nowMillis : mayBeLast ? nowMillis + longestBusyGapMillis() : Long.MAX_VALUE;
+        // A block with work is always followed promptly by another.
+        if (views > blocks || (lastWorked && elapsedMillis > blocks * (2 * timing.tickMillis() + 2 * timing.delayMillis()))) {
+            stumbledMillis = nowMillis;
+        }
         lastWorked = worked;
         promptInARow = prompt && views == blocks ? promptInARow + 1 : 0;
         boolean isSound = !isStrained(nowMillis) && (!isLedgerLate(nowMillis) || promptInARow >= PROMPT_AGAIN);
@@ -114,14 +121,24 @@ public final class OrderingProgress {
         this.crowded = crowded;
     }
 
-    /** Whether the ledger is late for a lack of capacity: seals have lately lagged by a whole deadline, or at all on a crowded machine. */
+    /** Whether the ledger is late for a lack of capacity: seals have lately lagged by a whole deadline, or it is short of processors. */
     public boolean isStrained(long nowMillis) {
         return isOverloaded(nowMillis) || isShortOfProcessors(nowMillis);
     }
 
-    /** Whether seals have lately lagged while the client's own machine is crowded, which suggests that it shares that with the nodes. */
+    /** Whether the ledger is troubled while the client's own machine is crowded, which suggests that it shares that with the nodes. */
     public boolean isShortOfProcessors(long nowMillis) {
-        return crowded && isLedgerLate(nowMillis);
+        return crowded && isTroubled(nowMillis);
+    }
+
+    /** Whether seals have lately lagged, a view has failed, or a block has come late. */
+    public boolean isTroubled(long nowMillis) {
+        return isLedgerLate(nowMillis) || nowMillis - stumbledMillis < LAG_BELIEVED_MILLIS;
+    }
+
+    /** Whether a sealed block has results, and was made so late that it could have held what was sent at that time. */
+    public boolean hasWorkedPast(long sentMillis) {
+        return workDueMillis - sentMillis >= allowanceMillis() - 2 * timing.tickMillis();
     }
 
     /** Whether the latest blocks were all prompt, with no failed view among them. */

@@ -1,5 +1,6 @@
 package granary.client.submit;
 
+import granary.client.submit.Penalty.Cause;
 import granary.client.peer.LedgerClock;
 import granary.client.peer.PeerHealth;
 import granary.protocol.genesis.Epoch;
@@ -20,14 +21,8 @@ import org.jspecify.annotations.Nullable;
  * <b>closed</b> for a pause, and new parcels go straight to the member's own lane.
  */
 final class DisperserChoice {
-    /** How long a disperser that has failed is passed over, and the longest pause of the shortcut. Each return may cost a deadline. */
-    static final long AVOIDED_MILLIS = 30_000;
-
     /** The shortcut's first pause, in receipt deadlines. A disperser that answers late is passed over for as long, and one that refuses for twice as long. */
     private static final int LEAST_DEADLINES = 2;
-
-    /** A pause is this many times as long as the last, if the shortcut fails again soon after that. */
-    private static final int PAUSE_GROWTH = 4;
 
     /** While the own lane is no quicker, a disperser is allowed at most this many receipt deadlines more than usual. */
     private static final int MOST_GRACE_DEADLINES = 4;
@@ -37,15 +32,6 @@ final class DisperserChoice {
 
     /** Past deliveries excuse at most this many failures. */
     private static final int MOST_EXCUSED = 60;
-
-    /** The likeliest reason why a parcel was not ordered in time. */
-    enum Cause {
-        DISPERSER,
-        /** The ledger was strained, or some of the transactions could not run. */
-        UNKNOWN,
-        /** The client's own link cannot bring results as fast as the shortcut takes transfers. */
-        FULL_LINK
-    }
 
     /** One shared disperser, as this client knows it. */
     static final class Candidate {
@@ -65,7 +51,7 @@ final class DisperserChoice {
         /** When it was handed the first of the parcels that it has failed since then. */
         private long failingSinceMillis = Long.MAX_VALUE;
 
-        private long failedMillis = LedgerClock.NEVER;
+        private final Penalty avoided;
 
         /** When it last failed a parcel, even if that was excused. */
         private long missedMillis = LedgerClock.NEVER;
@@ -73,7 +59,8 @@ final class DisperserChoice {
         private long restsUntilMillis = LedgerClock.NEVER;
         private boolean silent;
 
-        Candidate(NodeId node) {
+        Candidate(NodeId node, long leastMillis) {
+            avoided = new Penalty(leastMillis);
             this.node = node;
         }
     }
@@ -85,10 +72,8 @@ final class DisperserChoice {
     private final List<Candidate> candidates;
     private final long deadlineMillis;
     private final long leastMillis;
+    private final Penalty closed;
     private long failedMillis = LedgerClock.NEVER;
-    private long closedMillis = LedgerClock.NEVER;
-    private long opensMillis = LedgerClock.NEVER;
-    private long pauseMillis;
 
     /** The recent deliveries that have not yet excused a failure. */
     private int deliveries;
@@ -116,9 +101,10 @@ final class DisperserChoice {
         this.peerHealth = peerHealth;
         deadlineMillis = epoch.timing().receiptDeadlineMillis();
         leastMillis = LEAST_DEADLINES * deadlineMillis;
+        closed = new Penalty(leastMillis);
         candidates = epoch.disperserOf(member).stream()
                 .flatMap(own -> inTurnFrom(own, epoch).stream())
-                .map(Candidate::new)
+                .map(node -> new Candidate(node, 2 * leastMillis))
                 .toList();
     }
 
@@ -135,12 +121,12 @@ final class DisperserChoice {
 
     /** Returns the disperser for a new parcel, or for one that the given disperser has not taken. */
     Optional<Candidate> choose(@Nullable Candidate except, long nowMillis) {
-        return nowMillis < opensMillis
+        return nowMillis < closed.untilMillis()
                 ? Optional.empty()
                 : Stream.concat(advised.filter(each -> network.isConnected(each.node)).stream(), candidates.stream())
                         .filter(each -> !each.equals(except) && nowMillis >= each.restsUntilMillis)
                         .filter(each -> peerHealth.isUsable(each.node))
-                        .min(Comparator.comparingLong(each -> Math.max(each.failedMillis, nowMillis - AVOIDED_MILLIS)));
+                        .min(Comparator.comparingLong(each -> Math.max(each.avoided.untilMillis(), nowMillis)));
     }
 
     /** Returns a disperser for a parcel that the own lane cannot take, even while the shortcut is closed. */
@@ -162,7 +148,7 @@ final class DisperserChoice {
 
     void onSilence(Candidate disperser, long nowMillis) {
         disperser.silent = true;
-        disperser.restsUntilMillis = nowMillis + AVOIDED_MILLIS;
+        disperser.restsUntilMillis = nowMillis + Penalty.LONGEST_MILLIS;
     }
 
     /** A disperser that was only paused answers at last, and one that was restarted connects again. */
@@ -180,30 +166,31 @@ final class DisperserChoice {
     /**
      * The disperser has not got a parcel ordered in time. Parcels that it was handed before its last failure tell nothing new.
      */
-    void onFailure(Candidate disperser, long handedMillis, Cause cause, long nowMillis) {
-        if (handedMillis < disperser.failedMillis) {
+    void onFailure(Candidate disperser, long handedMillis, Cause cause, boolean strained, long nowMillis) {
+        if (handedMillis < disperser.avoided.sinceMillis()) {
             return;
         }
         disperser.missedMillis = nowMillis;
         disperser.failingSinceMillis = Math.min(disperser.failingSinceMillis, handedMillis);
-        boolean isBrief = cause == Cause.UNKNOWN || handedMillis - disperser.failingSinceMillis < deadlineMillis / 2;
+        boolean isBrief = strained || handedMillis - disperser.failingSinceMillis < deadlineMillis / 2;
         if (isBrief && deliveries >= DELIVERIES_PER_FAILURE && cause != Cause.FULL_LINK) {
             deliveries -= DELIVERIES_PER_FAILURE;
             return;
         }
         deliveries = 0;
-        isDoubtful = cause == Cause.DISPERSER;
-        disperser.failedMillis = nowMillis;
-        boolean again = nowMillis - Math.max(failedMillis, opensMillis) < AVOIDED_MILLIS;
+        isDoubtful = !strained && (cause == Cause.DISPERSER || cause == Cause.TROUBLED_LEDGER);
+        disperser.avoided.impose(cause, nowMillis);
+        boolean again = nowMillis - failedMillis < Penalty.LONGEST_MILLIS || closed.isRecent(nowMillis);
         failedMillis = nowMillis;
-        if (handedMillis >= closedMillis && (again || cause == Cause.FULL_LINK || candidates.size() == 1)) {
-            pauseMillis = nowMillis - opensMillis < AVOIDED_MILLIS
-                    ? Math.min(PAUSE_GROWTH * pauseMillis, AVOIDED_MILLIS)
-                    : leastMillis;
-            closedMillis = nowMillis;
+        if (handedMillis >= closed.sinceMillis() && (again || cause == Cause.FULL_LINK || candidates.size() == 1)) {
+            closed.impose(cause, nowMillis);
             ownLaneOnProbation = true;
-            opensMillis = nowMillis + (cause == Cause.DISPERSER ? AVOIDED_MILLIS : pauseMillis);
         }
+    }
+
+    /** Returns the penalties of the shortcut and of each disperser. */
+    Stream<Penalty> penalties() {
+        return Stream.concat(Stream.of(closed), candidates.stream().map(each -> each.avoided));
     }
 
     /**
@@ -219,12 +206,12 @@ final class DisperserChoice {
 
     /** The first parcels in the own lane do not count, since a run of faulty leaders could hold those up too. */
     boolean isTestOfOwnLane(long launchedMillis) {
-        return ownLaneOnProbation && launchedMillis >= closedMillis + deadlineMillis;
+        return ownLaneOnProbation && launchedMillis >= closed.sinceMillis() + deadlineMillis;
     }
 
     /** The dispersers may be blameless, so the pause is no longer than if the ledger had been late when they failed. */
     void shortenPause() {
-        opensMillis = Math.min(opensMillis, closedMillis + pauseMillis);
+        closed.doubt();
     }
 
     void onPromptInOwnLane() {
@@ -238,7 +225,7 @@ final class DisperserChoice {
     /** How much longer than usual a disperser may take. That lapses once nothing is late, and is tested again after a minute. */
     long graceMillis(long nowMillis) {
         boolean isNeeded = nowMillis - Math.max(gracedMillis, savedLateMillis) < graceMillis + 2 * leastMillis;
-        return isNeeded && nowMillis - gracedMillis < 2 * AVOIDED_MILLIS ? graceMillis : 0;
+        return isNeeded && nowMillis - gracedMillis < 2 * Penalty.LONGEST_MILLIS ? graceMillis : 0;
     }
 
     /** The whole of a parcel has been saved without a copy. */
@@ -261,10 +248,10 @@ final class DisperserChoice {
     /** The own lane saves nothing, so any disperser is better. One whose trial saved nothing either goes to the back. */
     void beginTrial(long nowMillis) {
         onTrial.ifPresent(disperser -> {
-            disperser.failedMillis = nowMillis;
+            disperser.avoided.impose(Cause.DISPERSER, nowMillis);
             disperser.missedMillis = nowMillis;
         });
         onTrial = lastResort();
-        opensMillis = Math.min(opensMillis, nowMillis);
+        closed.endBy(nowMillis);
     }
 }

@@ -1,9 +1,10 @@
 package granary.client.submit;
 
+import granary.client.peer.OrderingProgress;
 import granary.client.peer.LedgerClock;
 import granary.client.peer.PeerHealth;
 import granary.client.submit.DisperserChoice.Candidate;
-import granary.client.submit.DisperserChoice.Cause;
+import granary.client.submit.Penalty.Cause;
 import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Timing;
@@ -125,7 +126,9 @@ final class Shortcut {
     /** A disperser that still answers for other parcels may be behind only because the client's own link is full. */
     void hedgeIfSilent(Parcel parcel, List<Parcel> launched, long nowMillis) {
         Candidate disperser = parcel.disperser;
-        long slackMillis = Math.min(ledger.progress().queueMillis(), timing.receiptDeadlineMillis());
+        long slackMillis = ledger.progress().isShortOfProcessors(nowMillis)
+                ? timing.receiptDeadlineMillis()
+                : Math.min(ledger.progress().queueMillis(), timing.receiptDeadlineMillis());
         if (disperser != null
                 && !parcel.hedged
                 && nowMillis - Math.max(disperser.heardMillis, parcel.handedMillis) >= replyMillis() + slackMillis
@@ -165,15 +168,35 @@ final class Shortcut {
                 Math.min(parcel.reservedMillis, deliveredMillis));
     }
 
-    /** The parcel is about to be copied into the own lane. */
+    /** The parcel is about to be copied into the own lane. Its disperser is not blamed if the ledger has run nothing else either. */
     void onFailure(Parcel parcel, long nowMillis) {
         if (parcel.disperser != null) {
-            boolean isProven =
-                    parcel.intent != Intent.BEST_EFFORT && !ledger.progress().isStrained(nowMillis);
-            Cause cause = linkFull ? Cause.FULL_LINK : isProven ? Cause.DISPERSER : Cause.UNKNOWN;
+            OrderingProgress progress = ledger.progress();
+            Cause cause = causeOfFailure(parcel, nowMillis);
             host.monitor().count("client.left_disperser." + cause.name().toLowerCase(Locale.ROOT), 1);
-            choice.onFailure(parcel.disperser, parcel.handedMillis, cause, nowMillis);
+            if (cause != Cause.TROUBLED_LEDGER || !parcel.isPromised() || progress.hasWorkedPast(parcel.handedMillis)) {
+                choice.onFailure(parcel.disperser, parcel.handedMillis, cause, progress.isStrained(nowMillis), nowMillis);
+            }
             parcel.disperser = null;
+        }
+    }
+
+    private Cause causeOfFailure(Parcel parcel, long nowMillis) {
+        if (linkFull) {
+            return Cause.FULL_LINK;
+        } else if (parcel.intent == Intent.BEST_EFFORT) {
+            return Cause.INVALID_PARCEL;
+        } else if (ledger.progress().isShortOfProcessors(nowMillis)) {
+            return Cause.CROWDED_MACHINE;
+        }
+        return ledger.progress().isTroubled(nowMillis) ? Cause.TROUBLED_LEDGER : Cause.DISPERSER;
+    }
+
+    void reviewPenalties(long nowMillis) {
+        if (ledger.progress().isShortOfProcessors(nowMillis)) {
+            choice.penalties().forEach(Penalty::onCrowdedMachine);
+        } else if (!ledger.progress().isTroubled(nowMillis)) {
+            choice.penalties().forEach(penalty -> penalty.onLedgerInOrder(nowMillis));
         }
     }
 

@@ -219,7 +219,7 @@ public final class TransactionOutbox implements OpenOutcomeQueries<PendingTransa
         queuedWeight -= parcel.openWeight();
         sender.send(parcel);
         // A trial of the disperser must not fail for a fault of the member's own executor.
-        receiptWatcher.begin(parcel, sentMillis - anyLateMillis >= DisperserChoice.AVOIDED_MILLIS);
+        receiptWatcher.begin(parcel, sentMillis - anyLateMillis >= Penalty.LONGEST_MILLIS);
     }
 
     private PendingTransaction pack(Transaction transaction) {
@@ -300,6 +300,7 @@ public final class TransactionOutbox implements OpenOutcomeQueries<PendingTransa
                 .filter(parcel -> parcel.disperser != null)
                 .findFirst()
                 .ifPresent(oldest -> ledger.progress().onOldestWaiting(shortcut.countsFromMillis(oldest)));
+        shortcut.reviewPenalties(nowMillis);
         List<Parcel> launched = dueForReview(nowMillis);
         // A client that was held up itself has yet to read the replies that came meanwhile.
         boolean isPunctual = nowMillis - reviewDueMillis <= REVIEW_MILLIS;

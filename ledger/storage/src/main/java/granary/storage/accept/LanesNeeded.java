@@ -9,8 +9,11 @@ import granary.protocol.genesis.Epoch;
  * thin it is, so a light load goes in few lanes. The advice rises at once with the load, and falls slowly.
  */
 final class LanesNeeded {
-    /** One shared disperser is advised for so much weight a second. At half pace its batches are then nearly full. */
-    private static final int WEIGHT_OF_LANE = 4000;
+    /** One shared disperser is advised for so much weight a second. Larger batches often miss their tick over long links. */
+    private static final int WEIGHT_OF_LANE = 2500;
+
+    /** On a crowded machine a lane is advised for this much. At half pace its batches are then nearly full. */
+    private static final int WEIGHT_OF_CROWDED_LANE = 4000;
 
     /** With fewer holders than this a batch costs little, and every member keeps to its own disperser. */
     private static final int LEAST_HOLDERS = 16;
@@ -21,7 +24,7 @@ final class LanesNeeded {
     /** The advice falls only once the load has been lower for this long. */
     private static final long FALL_MILLIS = 5000;
 
-    /** A disperser that is handed two lanes' load over this time advises all lanes, without waiting for the chain to show it. */
+    /** A disperser that is handed two crowded lanes' load over this time advises all lanes, without waiting for the chain to show it. */
     private static final long INTAKE_MILLIS = 200;
 
     private final int all;
@@ -44,14 +47,14 @@ final class LanesNeeded {
         return advised;
     }
 
-    void onFinal(Block block, long nowMillis) {
+    void onFinal(Block block, boolean crowded, long nowMillis) {
         chainWeight += block.batches().stream().mapToInt(BatchHeader::weight).sum();
         long elapsedMillis = block.header().timeMillis() - chainFromMillis;
         if (elapsedMillis >= CHAIN_MILLIS) {
             // A long gap is a stall or this node's start, and says nothing of the load.
             if (elapsedMillis < 2 * CHAIN_MILLIS) {
                 need(
-                        Math.clamp(Math.ceilDiv(1000 * chainWeight / elapsedMillis, WEIGHT_OF_LANE), least, all),
+                        Math.clamp(Math.ceilDiv(1000 * chainWeight / elapsedMillis, crowded ? WEIGHT_OF_CROWDED_LANE : WEIGHT_OF_LANE), least, all),
                         nowMillis);
             }
             chainFromMillis = block.header().timeMillis();
@@ -65,7 +68,7 @@ final class LanesNeeded {
             intakeWeight = 0;
         }
         intakeWeight += weight;
-        if (intakeWeight > 2 * WEIGHT_OF_LANE * INTAKE_MILLIS / 1000) {
+        if (intakeWeight > 2 * WEIGHT_OF_CROWDED_LANE * INTAKE_MILLIS / 1000) {
             need(all, nowMillis);
         }
     }

@@ -242,7 +242,7 @@ public final class SharedDisperser implements Disperser.Owner {
             lanes.onBacklog(host.clock().steadyMillis());
         }
         for (Block block : segment.blocks()) {
-            lanes.onFinal(block, host.clock().steadyMillis());
+            lanes.onFinal(block, host.workers().isCrowded(), host.clock().steadyMillis());
             List<BatchHeader> own = block.batches().stream()
                     .filter(batch -> batch.disperser().equals(identity.self()))
                     .toList();

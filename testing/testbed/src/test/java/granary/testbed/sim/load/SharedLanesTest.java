@@ -21,7 +21,7 @@ class SharedLanesTest {
     @Test
     void aLightLoadGoesInOneLaneAndAHeavierOneSpreads() {
         assertThat(lanesInUseAt(1000)).isEqualTo(1);
-        assertThat(lanesInUseAt(14_000)).isEqualTo(4);
+        assertThat(lanesInUseAt(14_000)).isEqualTo(6);
     }
 
     @Test
