@@ -94,7 +94,8 @@ public final class OrderingProgress {
         boolean mayBeLast = !worked && !heldBack && (onTime || lastWorked || nowMillis >= idleFromMillis);
         idleFromMillis = wasIdle ? nowMillis : mayBeLast ? nowMillis + longestBusyGapMillis() : Long.MAX_VALUE;
         // A block with work is always followed promptly by another.
-        if (views > blocks || (lastWorked && elapsedMillis > blocks * (2 * timing.tickMillis() + 2 * timing.delayMillis()))) {
+        if (views > blocks
+                || (lastWorked && elapsedMillis > blocks * (2 * timing.tickMillis() + 2 * timing.delayMillis()))) {
             stumbledMillis = nowMillis;
         }
         lastWorked = worked;

@@ -1,8 +1,8 @@
 package granary.client.submit;
 
-import granary.client.submit.Penalty.Cause;
 import granary.client.peer.LedgerClock;
 import granary.client.peer.PeerHealth;
+import granary.client.submit.Penalty.Cause;
 import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.ProtocolVersions;

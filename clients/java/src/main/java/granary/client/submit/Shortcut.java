@@ -1,7 +1,7 @@
 package granary.client.submit;
 
-import granary.client.peer.OrderingProgress;
 import granary.client.peer.LedgerClock;
+import granary.client.peer.OrderingProgress;
 import granary.client.peer.PeerHealth;
 import granary.client.submit.DisperserChoice.Candidate;
 import granary.client.submit.Penalty.Cause;
@@ -175,7 +175,8 @@ final class Shortcut {
             Cause cause = causeOfFailure(parcel, nowMillis);
             host.monitor().count("client.left_disperser." + cause.name().toLowerCase(Locale.ROOT), 1);
             if (cause != Cause.TROUBLED_LEDGER || !parcel.isPromised() || progress.hasWorkedPast(parcel.handedMillis)) {
-                choice.onFailure(parcel.disperser, parcel.handedMillis, cause, progress.isStrained(nowMillis), nowMillis);
+                choice.onFailure(
+                        parcel.disperser, parcel.handedMillis, cause, progress.isStrained(nowMillis), nowMillis);
             }
             parcel.disperser = null;
         }

@@ -54,7 +54,12 @@ final class LanesNeeded {
             // A long gap is a stall or this node's start, and says nothing of the load.
             if (elapsedMillis < 2 * CHAIN_MILLIS) {
                 need(
-                        Math.clamp(Math.ceilDiv(1000 * chainWeight / elapsedMillis, crowded ? WEIGHT_OF_CROWDED_LANE : WEIGHT_OF_LANE), least, all),
+                        Math.clamp(
+                                Math.ceilDiv(
+                                        1000 * chainWeight / elapsedMillis,
+                                        crowded ? WEIGHT_OF_CROWDED_LANE : WEIGHT_OF_LANE),
+                                least,
+                                all),
                         nowMillis);
             }
             chainFromMillis = block.header().timeMillis();
