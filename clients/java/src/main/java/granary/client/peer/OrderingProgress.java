@@ -93,9 +93,9 @@ public final class OrderingProgress {
         // One empty block follows the last work. More that come late are the mark of stalling leaders.
         boolean mayBeLast = !worked && !heldBack && (onTime || lastWorked || nowMillis >= idleFromMillis);
         idleFromMillis = wasIdle ? nowMillis : mayBeLast ? nowMillis + longestBusyGapMillis() : Long.MAX_VALUE;
-        // A block with work is always followed promptly by another.
-        if (views > blocks
-                || (lastWorked && elapsedMillis > blocks * (2 * timing.tickMillis() + 2 * timing.delayMillis()))) {
+        // A block with results is always followed promptly by another.
+        boolean wasDue = blocks == 1 && !previous.attestation().resultsRoot().equals(NO_RESULTS);
+        if (views > blocks || (wasDue && elapsedMillis > 2 * timing.tickMillis() + 2 * timing.delayMillis())) {
             stumbledMillis = nowMillis;
         }
         lastWorked = worked;

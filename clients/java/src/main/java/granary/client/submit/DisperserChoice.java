@@ -172,7 +172,11 @@ final class DisperserChoice {
         }
         disperser.missedMillis = nowMillis;
         disperser.failingSinceMillis = Math.min(disperser.failingSinceMillis, handedMillis);
-        boolean isBrief = strained || handedMillis - disperser.failingSinceMillis < deadlineMillis / 2;
+        // On a ledger in good order only a straggler is excused. Trouble can hold up all the parcels of a few ticks.
+        long failingMillis = cause == Cause.DISPERSER
+                ? nowMillis - disperser.deliveredMillis
+                : handedMillis - disperser.failingSinceMillis;
+        boolean isBrief = strained || failingMillis < deadlineMillis / 2;
         if (isBrief && deliveries >= DELIVERIES_PER_FAILURE && cause != Cause.FULL_LINK) {
             deliveries -= DELIVERIES_PER_FAILURE;
             return;
