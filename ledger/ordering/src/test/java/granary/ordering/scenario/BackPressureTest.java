@@ -118,6 +118,20 @@ class BackPressureTest {
     }
 
     @Test
+    void soDoesASharedLane() {
+        cluster.stallExecutionAt(0);
+        cluster.saturate(new MemberId(0), 1000);
+        cluster.world.runFor(5000);
+
+        assertThat(cluster.awaitOrdered(cluster.offer(cluster.batches.next(SHARED, 1000)))).isLessThan(125);
+        cluster.saturate(SHARED, 1000);
+        cluster.world.runFor(5000);
+
+        assertThat(cluster.weightOf(SHARED)).isBetween(2000L, 16_384L);
+        assertThat(cluster.failedViews()).isZero();
+    }
+
+    @Test
     void restartedOrderersStillCountWhatHasNotRun() {
         cluster.stallExecutionAt(0);
         cluster.every(100, () -> cluster.offer(cluster.batches.next(new MemberId(0), 1000)));

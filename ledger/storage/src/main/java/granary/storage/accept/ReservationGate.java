@@ -26,6 +26,12 @@ final class ReservationGate {
     /** A member may get ahead of its reserved rate by what that yields in this time. */
     private static final int BURST_MILLIS = 250;
 
+    /** A member counts as heavy for this long after it last exceeded its reserved rate, or had to wait. */
+    private static final long HEAVY_MILLIS = 5000;
+
+    /** A lone heavy member is credited with this percentage of what was just ordered, so that its rate can grow over long links too. */
+    private static final int LONE_PERCENT = 150;
+
     /** A member's submission, with what the gate needs to know of it. */
     interface Entrant extends Submission {
         int weight();
@@ -68,7 +74,7 @@ final class ReservationGate {
         capacity = epoch.capacity();
         tickMillis = epoch.timing().tickMillis();
         deadlineMillis = epoch.timing().receiptDeadlineMillis();
-        roundMillis = 2 * tickMillis + 4 * epoch.timing().delayMillis();
+        roundMillis = 2 * tickMillis + 2 * epoch.timing().delayMillis();
     }
 
     /** Whether more waits of this member than it may get ahead by. */
@@ -81,13 +87,18 @@ final class ReservationGate {
     }
 
     void add(Entrant entrant) {
-        if (waitingBytesOf(entrant.member()) == 0 && payFromReservation(entrant)) {
+        int member = entrant.member();
+        boolean isWithin = waitingBytesOf(member) == 0 && payFromReservation(entrant);
+        // Several heavy members that have been slowed to their reservations would still keep the lane full.
+        if (isWithin && !(heavyMillis.size() > 1 && heavyMillis.containsKey(member))) {
             enter(entrant);
-        } else {
-            heavyMillis.put(entrant.member(), clock.steadyMillis());
-            waiting.add(entrant.member(), entrant);
-            admit();
+            return;
         }
+        if (!isWithin) {
+            heavyMillis.put(member, clock.steadyMillis());
+        }
+        waiting.add(member, entrant);
+        admit();
     }
 
     /** @param weight of the lane's batches in a block of that time */
@@ -107,9 +118,9 @@ final class ReservationGate {
                 .filter(Entrant::isWanted)
                 .forEach(this::enter);
         underWay.removeIf(entrant -> entrant.unorderedWeight() == 0);
-        heavyMillis.entrySet().removeIf(heavy -> heavy.getValue() < sinceMillis && waitingBytesOf(heavy.getKey()) == 0);
+        heavyMillis.entrySet().removeIf(heavy -> heavy.getValue() < clock.steadyMillis() - HEAVY_MILLIS && waitingBytesOf(heavy.getKey()) == 0);
         long room = capacity.scaled(LEAST_HEAVY_WEIGHT)
-                + lately.stream().mapToLong(Ordered::weight).sum()
+                + lately.stream().mapToLong(Ordered::weight).sum() * (heavyMillis.size() > 1 ? 100 : LONE_PERCENT) / 100
                 - underWay.stream()
                         .filter(entrant -> heavyMillis.containsKey(entrant.member()))
                         .mapToLong(Entrant::unorderedWeight)

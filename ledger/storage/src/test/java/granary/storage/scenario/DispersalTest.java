@@ -169,6 +169,22 @@ class DispersalTest {
     }
 
     @Test
+    void aMembersBacklogWaitsOutsideALaneThatIsNotOrderedAndTheMemberIsToldSo() {
+        var layer = new StorageLayer(StorageLayer.withOneDisperser());
+        layer.chain.setTakingCertificates(false);
+        List<Bytes> thousand = Collections.nCopies(1000, layer.transfer());
+        NodeId disperser = layer.world.genesis().dispersers().getFirst();
+        IntStream.rangeClosed(1, 30).forEach(parcel -> layer.client(1).send(disperser, new Submit(parcel, thousand)));
+        layer.client(0).send(disperser, new Submit(1, List.of(layer.transfer())));
+
+        layer.world.runFor(500);
+
+        assertThat(layer.certifiedTransactions().size()).isBetween(3001, 5001);
+        assertThat(layer.client(1).received(SubmitReply.class)).isNotEmpty().allMatch(SubmitReply::backlogged);
+        assertThat(layer.client(0).received(SubmitReply.class)).isNotEmpty().noneMatch(SubmitReply::backlogged);
+    }
+
+    @Test
     void batchesAreCertifiedAndReadWithTwentyOfSixtySilent() {
         var layer = new StorageLayer(StorageLayer.FULL);
         Certified before = layer.order(0);
