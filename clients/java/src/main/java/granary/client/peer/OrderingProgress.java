@@ -95,7 +95,10 @@ public final class OrderingProgress {
         idleFromMillis = wasIdle ? nowMillis : mayBeLast ? nowMillis + longestBusyGapMillis() : Long.MAX_VALUE;
         // A block with results is always followed promptly by another.
         boolean wasDue = blocks == 1 && !previous.attestation().resultsRoot().equals(NO_RESULTS);
-        if (views > blocks || (wasDue && seal.timeMillis() - previous.timeMillis() > 2 * timing.tickMillis() + 2 * timing.delayMillis())) {
+        if (views > blocks
+                || (wasDue
+                        && seal.timeMillis() - previous.timeMillis()
+                                > 2 * timing.tickMillis() + 2 * timing.delayMillis())) {
             stumbledMillis = nowMillis;
         }
         lastWorked = worked;

@@ -123,7 +123,8 @@ class BackPressureTest {
         cluster.saturate(new MemberId(0), 1000);
         cluster.world.runFor(5000);
 
-        assertThat(cluster.awaitOrdered(cluster.offer(cluster.batches.next(SHARED, 1000)))).isLessThan(125);
+        assertThat(cluster.awaitOrdered(cluster.offer(cluster.batches.next(SHARED, 1000))))
+                .isLessThan(125);
         cluster.saturate(SHARED, 1000);
         cluster.world.runFor(5000);
 

@@ -118,7 +118,10 @@ final class ReservationGate {
                 .filter(Entrant::isWanted)
                 .forEach(this::enter);
         underWay.removeIf(entrant -> entrant.unorderedWeight() == 0);
-        heavyMillis.entrySet().removeIf(heavy -> heavy.getValue() < clock.steadyMillis() - HEAVY_MILLIS && waitingBytesOf(heavy.getKey()) == 0);
+        heavyMillis
+                .entrySet()
+                .removeIf(heavy ->
+                        heavy.getValue() < clock.steadyMillis() - HEAVY_MILLIS && waitingBytesOf(heavy.getKey()) == 0);
         long room = capacity.scaled(LEAST_HEAVY_WEIGHT)
                 + lately.stream().mapToLong(Ordered::weight).sum() * (heavyMillis.size() > 1 ? 100 : LONE_PERCENT) / 100
                 - underWay.stream()
