@@ -29,6 +29,7 @@ import granary.protocol.message.OperatorMessage.EvidenceRequest;
 import granary.protocol.message.OperatorMessage.NonceGiven;
 import granary.protocol.message.OperatorMessage.StopRequest;
 import granary.protocol.message.OrderingMessage.HistoryRequest;
+import granary.protocol.message.StorageMessage;
 import granary.protocol.port.Disk;
 import granary.protocol.port.Host;
 import granary.protocol.port.HostScope;
@@ -63,7 +64,7 @@ public final class OrderingNode implements NodeMachine {
         verifier = identity.verifier();
         this.disk = OrdererHistory.tiered(identity.genesis(), new WriteCoalescingDisk(disk, host.clock()));
         tree = BlockTree.on(this.disk, identity.epoch());
-        history = new OrdererHistory(identity.genesis(), host, this.disk, tree.chain());
+        history = new OrdererHistory(identity.epoch(), host, this.disk, tree.chain());
         evidenceStore = new EvidenceStore(disk);
         evidence = new EvidenceServer(host, evidenceStore);
         server = new ChainServer(host, this.disk, tree.chain());
@@ -93,6 +94,7 @@ public final class OrderingNode implements NodeMachine {
     public void enter(NodeIdentity identity) {
         verifier = identity.verifier();
         role.stop();
+        history.enter(identity.epoch());
         scope.close();
         scope = new HostScope(host);
         role = roleOf(identity, scope.host());
@@ -130,6 +132,7 @@ public final class OrderingNode implements NodeMachine {
                 server.onHistoryRequest(sender, request);
             case StopRequest request ->
                 voteSigner.giveNonce(nonce -> host.network().send(sender, new NonceGiven(request.request(), nonce)));
+            case StorageMessage.ReadBack notice when sender instanceof NodeId holder -> history.receive(holder, notice);
             case EvidenceRequest request -> evidence.onRequest(sender, request);
             default -> role.receive(sender, message);
         }

@@ -192,7 +192,7 @@ public final class Samples {
                 new StorageMessage.SealRequest(),
                 new StorageMessage.DeferAcknowledgements(true),
                 new StorageMessage.ShardRequest(7, 9, true, true),
-                new StorageMessage.ShardPart(7, 1, 4, Bytes.wrap(new byte[] {1, 2}), 3),
+                new StorageMessage.ShardPart(7, 1 << 16, 2 + (1 << 16), Bytes.wrap(new byte[] {1, 2}), 3),
                 new StorageMessage.ReadBack(5, 4),
                 new StorageMessage.WantForwarding(true),
                 new StorageMessage.Sealed(SEAL),

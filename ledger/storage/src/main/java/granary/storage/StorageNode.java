@@ -1,6 +1,7 @@
 package granary.storage;
 
 import granary.protocol.certificate.CertifiedBatch;
+import granary.protocol.chain.BlockHeader;
 import granary.protocol.chain.ChainSegment;
 import granary.protocol.charter.Charter;
 import granary.protocol.dispersal.PieceBacklog;
@@ -32,6 +33,7 @@ import granary.protocol.volume.StartStatus;
 import granary.storage.accept.AbsenceDetector;
 import granary.storage.accept.StorageReadiness;
 import granary.storage.pack.Packs;
+import granary.storage.pack.ProofPruner;
 import granary.storage.pack.VolumeCatalogue;
 import granary.storage.pack.VolumePacker;
 import granary.storage.repair.PieceCheck;
@@ -71,6 +73,7 @@ public final class StorageNode implements NodeMachine {
     private final VolumeRepairer volumeRepairer;
     private final VolumeCatalogue catalogue;
     private final VolumePacker packer;
+    private final ProofPruner pruner;
     private final EvidenceStore evidenceStore;
     private final EvidenceServer evidence;
 
@@ -131,6 +134,7 @@ public final class StorageNode implements NodeMachine {
                 pieceStore.index(),
                 volumeRepairer,
                 retention::sealedBlock);
+        pruner = new ProofPruner(identity, upkeep.host(), packs, catalogue, new PruningHolder());
         pieceCheck = new PieceCheck(identity, disk, pieceStore, retention::findAbsentPieces);
         scrubber = new DatabaseScrubber(upkeep.host(), pace, disk, DatabaseScrubber.Repairs.NONE);
         intake = identity.isSeated()
@@ -151,6 +155,7 @@ public final class StorageNode implements NodeMachine {
             scrubber.start();
             scrubber.repeat(upkeep.host(), pieceCheck);
             packer.wake();
+            pruner.start();
         });
     }
 
@@ -172,6 +177,7 @@ public final class StorageNode implements NodeMachine {
         repairer.enter(identity);
         volumeRepairer.enter(identity);
         packer.enter(identity.verifier());
+        pruner.enter(identity);
         if (identity.isSeated()) {
             var next = new EpochIntake(identity, host, pieceStore, cache, missed, readiness, retention::hurry);
             withIntake(next::keepSuspensionsOf);
@@ -207,6 +213,7 @@ public final class StorageNode implements NodeMachine {
         repairer.connected(peer);
         volumeRepairer.connected(peer);
         packer.connected(peer);
+        pruner.connected(peer);
         if (peer instanceof NodeId node) {
             retention.connected(node);
             withIntake(current -> current.connected(node));
@@ -269,6 +276,7 @@ public final class StorageNode implements NodeMachine {
         packer.receive(sender, pieces);
         if (pieces instanceof StorageMessage.ShardPart part) {
             retention.onShard(sender, part);
+            pruner.receive(sender, part);
         }
     }
 
@@ -281,6 +289,7 @@ public final class StorageNode implements NodeMachine {
                 retention.onAncestors(sender, blocks);
                 packer.receive(sender, blocks);
             }
+            case StorageMessage.ReadBack notice when layer == Layer.STORAGE -> pruner.receive(sender, notice);
             case Repairing _ when layer == Layer.STORAGE -> repairRate.onRepairing(sender);
             case ChainMessage chain when layer == Layer.ORDERING -> retention.receive(sender, chain);
             case Sealed(var seal) when layer == Layer.EXECUTION -> retention.onSeal(sender, seal);
@@ -306,6 +315,23 @@ public final class StorageNode implements NodeMachine {
     private void withIntake(Consumer<EpochIntake> action) {
         if (intake != null) {
             action.accept(intake);
+        }
+    }
+
+    private final class PruningHolder implements ProofPruner.Holder {
+        @Override
+        public boolean isVerified() {
+            return status().verified();
+        }
+
+        @Override
+        public BlockHeader sealed() {
+            return retention.sealedBlock();
+        }
+
+        @Override
+        public void onOutrun(long height) {
+            retention.onOutrun(height);
         }
     }
 }

@@ -288,6 +288,7 @@ public final class EchoedChain {
 
     public void receive(Peer holder, StorageMessage.ShardPart part) {
         prunedBlocks.receive(holder, part);
+        backfill.receive(holder, part);
     }
 
     public void connected(Peer peer) {

@@ -10,18 +10,23 @@ import granary.protocol.genesis.Guest;
 import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.Peer;
 import granary.protocol.message.ChainMessage.AncestorsRequest;
+import granary.protocol.message.StorageMessage;
 import granary.protocol.port.Disk;
 import granary.protocol.port.Host;
 import granary.protocol.port.NodeIdentity;
+import granary.protocol.port.Writes;
 import granary.protocol.request.PageRequester;
 import granary.protocol.request.Request;
 import granary.protocol.salvage.SalvagedBlocks;
+import granary.protocol.stripe.DecodedStripe;
+import granary.protocol.stripe.StripeReader;
 import granary.protocol.verify.Fault;
 import granary.protocol.verify.OrderingVerifier;
 import granary.protocol.verify.Rejected;
 import granary.protocol.verify.Verified;
 import granary.protocol.verify.Verifier;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -30,6 +35,7 @@ import java.util.stream.Stream;
  * Fills the log's gap from the top down, where each block's hash proves the next. It first looks on its own disk, and
  * then asks executors and orderers in turn, and their leavers, since any of them may lack the chain. Each
  * source has a turn of fixed length, so one that is silent or slow wastes only its share of the time.
+ * In a ledger that prunes, what no source sends within a turn is read from the holders' packs, without finalizations.
  */
 final class LogBackfill {
     /** How long one source is asked for older blocks. */
@@ -46,7 +52,10 @@ final class LogBackfill {
     private final BlockLog log;
 
     private final PageRequester pages;
+    private final StripeReader stripes;
     private final boolean hasSalvage;
+    private Runnable stopPacks = () -> {};
+    private boolean isInPacks;
     private LogGap wanted = LogGap.NONE;
     private Verifier verifier;
     private boolean checking;
@@ -57,6 +66,7 @@ final class LogBackfill {
         this.disk = disk;
         this.log = log;
         hasSalvage = SalvagedBlocks.areOn(disk);
+        stripes = new StripeReader(verifier, host);
         pages = new PageRequester(
                 host,
                 Request.inTurn(sourcesOf(identity), host.random().nextInt(Committee.MAX_SIZE)),
@@ -68,6 +78,7 @@ final class LogBackfill {
     void enter(NodeIdentity next) {
         verifier = next.verifier();
         pages.enterEpoch(sourcesOf(next));
+        stripes.enter(next.epoch());
     }
 
     /** Spreads the executors evenly among the orderers. */
@@ -95,6 +106,7 @@ final class LogBackfill {
         }
         wanted = gap;
         pages.stop();
+        stopPacks.run();
         if (gap.blocks() > 0) {
             host.workers().runInBackground(() -> lowestOnDisk(gap), found -> {
                 if (gap.equals(log.gap())) {
@@ -121,12 +133,17 @@ final class LogBackfill {
                 case Verified<ChainSegment> verified -> {
                     if (gap.equals(log.gap())) {
                         pages.stop();
+                        isInPacks = false;
                         log.fill(verified);
                         log.sync();
                     }
                 }
             }
         });
+    }
+
+    void receive(Peer holder, StorageMessage.ShardPart part) {
+        stripes.receive(holder, part);
     }
 
     /** Runs as a task, and returns the lowest block of a stretch that leads up to the gap's top. */
@@ -169,5 +186,41 @@ final class LogBackfill {
 
     private void ask() {
         pages.ask(new AncestorsRequest(wanted.fromHeight(), wanted.throughHeight()));
+        LogGap gap = wanted;
+        stopPacks.run();
+        stopPacks = host.clock().after(isInPacks ? 0 : TURN_MILLIS, () -> readPacks(gap))::cancel;
+    }
+
+    /** A charter that prunes may yet come. */
+    private void readPacks(LogGap gap) {
+        stopPacks = StripeReader.prunableAfterMillis(verifier.epoch()).isEmpty()
+                ? host.clock().after(MOST_WAIT_MILLIS, () -> readPacks(gap))::cancel
+                : stripes.read(gap.throughHeight(), gap.digest(), true, new FromPacks(gap));
+    }
+
+    private final class FromPacks implements StripeReader.Listener<List<Block>> {
+        private final LogGap gap;
+
+        FromPacks(LogGap gap) {
+            this.gap = gap;
+        }
+
+        @Override
+        public Optional<List<Block>> check(DecodedStripe stripe) {
+            return Optional.of(stripe.blocks().stream()
+                    .filter(block -> gap.contains(block.height()))
+                    .toList());
+        }
+
+        @Override
+        public void found(List<Block> blocks) {
+            stopPacks.run();
+            if (gap.equals(log.gap())) {
+                pages.stop();
+                isInPacks = true;
+                log.fill(new SalvagedBlocks.Run(blocks, Collections.emptySortedMap(), new Writes()));
+                log.sync();
+            }
+        }
     }
 }

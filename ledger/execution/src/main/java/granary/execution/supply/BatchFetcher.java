@@ -92,6 +92,7 @@ final class BatchFetcher implements EarlyFetcher.Owner {
                 epoch, host, identity.self().index(), verifier.batches().code().piecesForwarded());
         prefetch = new PrefetchBudget(verifier.epoch(), host.clock());
         checker = new BatchChecker(verifier, host.workers(), host.clock(), this::onChecked);
+        fetchers().forEach(each -> each.afterUnpacking(checker::dispatch));
         earlyFetcher = new EarlyFetcher(verifier, host, forwarded, prefetch, this);
     }
 

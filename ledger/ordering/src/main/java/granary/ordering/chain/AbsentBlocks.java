@@ -14,9 +14,10 @@ public final class AbsentBlocks {
 
     /** Reads the whole chain of a stopped node, and returns the lowest blocks that are absent. */
     public static Optional<Gap> first(Disk disk) {
+        long oldestHeight = OrdererHistory.oldestHeightOn(disk, OrdererHistory.volumesOf(disk));
         LongStream aboveGaps = OrderingTable.GAPS.all(disk, Gap::read).stream()
                 .mapToLong(gap -> gap.above().height());
-        return LongStream.concat(LongStream.of(1), aboveGaps)
+        return LongStream.concat(LongStream.of(oldestHeight), aboveGaps)
                 .mapToObj(height -> from(disk, height, Long.MAX_VALUE))
                 .flatMap(Optional::stream)
                 .findFirst();

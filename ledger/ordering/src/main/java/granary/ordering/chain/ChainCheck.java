@@ -72,7 +72,8 @@ public final class ChainCheck implements DatabaseScrubber.Check {
 
     @Override
     public Function<Tally, Checked> sliceFrom(byte[] place) {
-        long fromHeight = UnreadableDataException.decodeStored(place, LayoutReader::i64) + 1;
+        long fromHeight =
+                Math.max(chain.oldestHeight(), UnreadableDataException.decodeStored(place, LayoutReader::i64) + 1);
         FinalBlocks stored = chain.onDisk();
         long topHeight = chain.writtenHeight();
         return tally -> checkSlice(stored, fromHeight, topHeight, tally);
@@ -107,8 +108,11 @@ public final class ChainCheck implements DatabaseScrubber.Check {
     }
 
     private void onAbsent(FinalizedChain.Gap absent) {
-        monitor.count("disk_losses", 1);
-        chain.reopen(absent);
+        // The blocks may have been pruned while the slice was read.
+        if (absent.throughHeight() >= chain.oldestHeight()) {
+            monitor.count("disk_losses", 1);
+            chain.reopen(absent);
+        }
     }
 
     /** A detached slice is checked against the block above it, so the pass links every block to a finalization. */

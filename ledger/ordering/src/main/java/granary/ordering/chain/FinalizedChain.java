@@ -23,17 +23,11 @@ import granary.protocol.rows.FileCatalogue;
 import granary.protocol.salvage.SalvagedBlocks;
 import granary.protocol.verify.CharteredEpoch;
 import granary.protocol.verify.Verified;
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.PriorityQueue;
-import java.util.Queue;
-import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -55,12 +49,7 @@ public final class FinalizedChain implements ServedChain {
     private final RecentBlocks recent = new RecentBlocks();
     private final NavigableMap<Long, Gap> gaps = new TreeMap<>();
 
-    /** The ordered batches that have not expired. The others cannot be ordered again in any case. */
-    private final Set<Hash> ordered = new HashSet<>();
-
-    private final Queue<BatchHeader> orderedByExpiry =
-            new PriorityQueue<>(Comparator.comparingLong(BatchHeader::expiryMillis));
-    private final List<BatchHeader> newlyOrdered = new ArrayList<>();
+    private final LiveBatches ordered = new LiveBatches();
 
     /** The blocks that are on their way to the disk, by height. */
     private final Map<Long, Block> unwritten = new HashMap<>();
@@ -71,6 +60,7 @@ public final class FinalizedChain implements ServedChain {
     private Reservations headReservations;
     private @Nullable VoteCertificate headFinalization;
     private long writtenHeight;
+    private long oldestHeight;
     private boolean awaitsLargeFill;
 
     /** How many removals of blocks that lost are on their way to the disk. */
@@ -108,6 +98,7 @@ public final class FinalizedChain implements ServedChain {
         this.epoch = epoch;
         batchLifetimeMillis = epoch.timing().batchLifetimeMillis();
         hasSalvage = SalvagedBlocks.areOn(disk);
+        oldestHeight = OrdererHistory.oldestHeightOn(disk, epoch.genesis().volumes());
         OrderingTable.GAPS.all(disk, Gap::read).forEach(gap -> gaps.put(gap.fromHeight(), gap));
         Block block = OrderingTable.FINAL_BLOCKS.lastBelow(disk, Long.MAX_VALUE, Block::read);
         head = block == null ? BlockHeader.first(epoch) : block.header();
@@ -116,7 +107,7 @@ public final class FinalizedChain implements ServedChain {
         headFinalization = onDisk().finalization(head.height());
         writtenHeight = head.height();
         while (block != null && block.header().timeMillis() > head.timeMillis() - batchLifetimeMillis) {
-            rememberBatches(block);
+            ordered.add(block, head.timeMillis());
             block = storedBelow(disk, block.height());
         }
     }
@@ -185,6 +176,22 @@ public final class FinalizedChain implements ServedChain {
         return unwrittenDrops > 0 ? 0 : writtenHeight;
     }
 
+    /** The blocks below this height have been pruned, and are in no gap. */
+    long oldestHeight() {
+        return oldestHeight;
+    }
+
+    /** Returns the writes that must go with the deletion of the blocks below this height. */
+    Writes pruneBelow(long height) {
+        oldestHeight = height;
+        var writes = new Writes();
+        for (Gap gap : List.copyOf(gaps.headMap(height).values())) {
+            gaps.remove(gap.fromHeight());
+            open(gap, writes.delete(OrderingTable.GAPS.key(gap.fromHeight())));
+        }
+        return writes;
+    }
+
     public Optional<Gap> highestGap() {
         return Optional.ofNullable(gaps.lastEntry()).map(Map.Entry::getValue);
     }
@@ -212,9 +219,7 @@ public final class FinalizedChain implements ServedChain {
 
     /** Returns the batches for which {@link #hasOrdered} has become true since the last call. */
     public List<BatchHeader> takeNewlyOrdered() {
-        List<BatchHeader> taken = List.copyOf(newlyOrdered);
-        newlyOrdered.clear();
-        return taken;
+        return ordered.takeAdded();
     }
 
     void enter(Epoch entered) {
@@ -458,9 +463,12 @@ public final class FinalizedChain implements ServedChain {
                 ClosedChain.KIND, epoch.genesis().volumes().of(height));
     }
 
-    private void open(Gap gap, Writes writes) {
-        gaps.put(gap.fromHeight(), gap);
-        writes.put(OrderingTable.GAPS.key(gap.fromHeight()), gap.encode());
+    private void open(Gap absent, Writes writes) {
+        var gap = new Gap(Math.max(absent.fromHeight(), oldestHeight), absent.above());
+        if (gap.blocks() > 0) {
+            gaps.put(gap.fromHeight(), gap);
+            writes.put(OrderingTable.GAPS.key(gap.fromHeight()), gap.encode());
+        }
     }
 
     private void store(List<Block> blocks, Writes writes, Runnable written) {
@@ -475,23 +483,12 @@ public final class FinalizedChain implements ServedChain {
                         opened.handover().finalization().encode());
             }
             unwritten.put(block.height(), block);
-            rememberBatches(block);
+            ordered.add(block, head.timeMillis());
         }
-        while (!orderedByExpiry.isEmpty() && orderedByExpiry.element().expiryMillis() <= head.timeMillis()) {
-            ordered.remove(orderedByExpiry.remove().id());
-        }
+        ordered.expire(head.timeMillis());
         disk.write(writes, () -> {
             blocks.forEach(block -> unwritten.remove(block.height()));
             written.run();
         });
-    }
-
-    private void rememberBatches(Block block) {
-        for (BatchHeader batch : block.batches()) {
-            if (batch.expiryMillis() > head.timeMillis() && ordered.add(batch.id())) {
-                orderedByExpiry.add(batch);
-                newlyOrdered.add(batch);
-            }
-        }
     }
 }

@@ -1,25 +1,34 @@
 package granary.ordering.chain;
 
+import granary.protocol.chain.Block;
 import granary.protocol.chain.BlockHeader;
 import granary.protocol.crypto.Hash;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Volumes;
 import granary.protocol.message.NodeStatus;
+import granary.protocol.message.StorageMessage;
 import granary.protocol.port.Disk;
 import granary.protocol.port.DiskHeader;
 import granary.protocol.port.Host;
+import granary.protocol.port.ImmutableFiles;
 import granary.protocol.port.Writes;
 import granary.protocol.rows.ClosedChain;
 import granary.protocol.rows.ClosedHistory;
 import granary.protocol.rows.HistoryStatus;
 import granary.protocol.rows.TieredDisk;
 import granary.protocol.rows.VolumeLayout;
+import granary.protocol.volume.FileFloors;
+import granary.protocol.volume.PruningFloor;
 import java.util.List;
 import java.util.Optional;
 
 /**
  * Keeps an orderer's closed volumes in files, scrubs them and repairs them. An orderer sees no seals, so it files what has been
  * final for a batch's lifetime, and {@link FinalizedChain} gives up a whole file if one of its blocks loses after all.
+ *
+ * <p>It deletes the volumes below the {@link PruningFloor}, whose blocks the holders' packs give without it.
  */
 public final class OrdererHistory implements ClosedChain.Owner {
     /** How often the time that a repair will take is estimated again. */
@@ -30,8 +39,15 @@ public final class OrdererHistory implements ClosedChain.Owner {
     private final long batchLifetimeMillis;
     private final ClosedHistory closed;
     private final HistoryStatus status;
+    private final PruningFloor notices;
+    private final Volumes volumes;
+    private Epoch epoch;
 
-    public OrdererHistory(Genesis genesis, Host host, TieredDisk disk, FinalizedChain chain) {
+    public OrdererHistory(Epoch epoch, Host host, TieredDisk disk, FinalizedChain chain) {
+        Genesis genesis = epoch.genesis();
+        this.epoch = epoch;
+        volumes = genesis.volumes();
+        notices = new PruningFloor(epoch, host.clock());
         this.host = host;
         this.chain = chain;
         batchLifetimeMillis = genesis.timing().batchLifetimeMillis();
@@ -60,7 +76,20 @@ public final class OrdererHistory implements ClosedChain.Owner {
 
     public void start() {
         closed.start();
-        host.clock().every(STATUS_MILLIS, () -> status.update(chain.missingBlocks()));
+        host.clock().every(STATUS_MILLIS, () -> {
+            prune();
+            status.update(chain.missingBlocks());
+        });
+        host.monitor().gauge(NodeStatus.OLDEST_HEIGHT, chain.oldestHeight());
+    }
+
+    public void enter(Epoch next) {
+        epoch = next;
+        notices.enter(next);
+    }
+
+    public void receive(NodeId holder, StorageMessage.ReadBack notice) {
+        notices.receive(holder, notice);
     }
 
     /** Verifies the stored chain again and again, until the scope is closed. */
@@ -112,7 +141,25 @@ public final class OrdererHistory implements ClosedChain.Owner {
         chain.onFiled(volume);
     }
 
-    private static Volumes volumesOf(Disk database) {
+    static long oldestHeightOn(Disk disk, Volumes volumes) {
+        return volumes.firstHeight(new FileFloors(disk).floorOver(new ImmutableFiles.Name(ClosedChain.KIND, 0)));
+    }
+
+    /** The orderer judges the age itself, so no number of lying holders can take the blocks that it needs in order to vote. */
+    private void prune() {
+        long floor = notices.volumes();
+        if (floor <= volumes.of(chain.oldestHeight()) || floor > volumes.of(chain.writtenHeight())) {
+            return;
+        }
+        Block first = chain.block(volumes.firstHeight(floor));
+        if (first != null
+                && first.header().timeMillis() <= chain.head().timeMillis() - PruningFloor.keepMillis(epoch)) {
+            closed.deleteBetween(new ImmutableFiles.Name(ClosedChain.KIND, 0), floor, chain.pruneBelow(first.height()));
+            host.monitor().gauge(NodeStatus.OLDEST_HEIGHT, first.height());
+        }
+    }
+
+    static Volumes volumesOf(Disk database) {
         long blocks = OrderingTable.VOLUME_BLOCKS.number(database);
         return blocks == 0 ? Volumes.STANDARD : new Volumes(Math.toIntExact(blocks));
     }

@@ -7,6 +7,7 @@ import granary.protocol.genesis.Peer;
 import granary.protocol.message.StorageMessage.StripePieces;
 import granary.protocol.message.StorageMessage.StripeRequest;
 import granary.protocol.port.Host;
+import granary.protocol.port.Monitor;
 import granary.protocol.request.OpenRequest;
 import granary.protocol.request.Request;
 import granary.protocol.request.Requester;
@@ -74,6 +75,22 @@ final class BulkFetch implements Request {
         open = requester.open(this);
     }
 
+    /** How many storage nodes to ask at first, or how many more after so many timeouts. */
+    static int width(int timeouts, int lacking, int holders) {
+        return switch (timeouts) {
+            case 0 -> lacking;
+            case 1 -> 2 * lacking + 2;
+            default -> holders;
+        };
+    }
+
+    static void finish(OpenRequest open, Monitor monitor) {
+        int overdue = open.finish();
+        if (overdue > 0) {
+            monitor.count("pieces.overdue", overdue);
+        }
+    }
+
     /** The batches may have some pieces already. Holders that have given fewest of those are asked first. */
     void start() {
         var given = new int[holders];
@@ -112,7 +129,7 @@ final class BulkFetch implements Request {
 
     @Override
     public int width(int timeouts) {
-        return PieceFetcher.width(
+        return width(
                 timeouts,
                 left.stream()
                         .mapToInt(timeouts == 0 ? this::signersToAskFor : WantedBatch::lacking)
@@ -193,7 +210,7 @@ final class BulkFetch implements Request {
 
     private void handOverComplete(List<FetchedBatch> complete) {
         if (left.isEmpty()) {
-            PieceFetcher.finish(open, host.monitor());
+            finish(open, host.monitor());
         }
         if (!complete.isEmpty()) {
             fetched.accept(complete);

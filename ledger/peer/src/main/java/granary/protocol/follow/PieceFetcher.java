@@ -14,7 +14,6 @@ import granary.protocol.message.StorageMessage.Pieces;
 import granary.protocol.message.StorageMessage.PiecesAnswer;
 import granary.protocol.message.StorageMessage.StripePieces;
 import granary.protocol.port.Host;
-import granary.protocol.port.Monitor;
 import granary.protocol.request.OpenRequest;
 import granary.protocol.request.Priority;
 import granary.protocol.request.Request;
@@ -91,6 +90,7 @@ public final class PieceFetcher {
     private @Nullable PackedBatches packed;
     private Function<Hash, @Nullable BlockHeader> orderedIn = _ -> null;
     private final Map<Hash, InBulk> inBulk = new HashMap<>();
+    private Runnable afterUnpacking = () -> {};
     private long epoch;
 
     private record InBulk(WantedBatch batch, BulkFetch fetch) {}
@@ -139,6 +139,11 @@ public final class PieceFetcher {
     public void readPacks(Function<Hash, @Nullable BlockHeader> blockOf) {
         packed = new PackedBatches(verifier, host);
         orderedIn = blockOf;
+    }
+
+    /** A batch from the packs does not come within {@link #receive}, so an owner that acts at the end of that must be told. */
+    public void afterUnpacking(Runnable listener) {
+        afterUnpacking = listener;
     }
 
     /** Open fetches go on. A seat that has changed hands is suspect only until it serves. */
@@ -283,22 +288,6 @@ public final class PieceFetcher {
         }
     }
 
-    /** How many storage nodes to ask at first, or how many more after so many timeouts. */
-    static int width(int timeouts, int lacking, int holders) {
-        return switch (timeouts) {
-            case 0 -> lacking;
-            case 1 -> 2 * lacking + 2;
-            default -> holders;
-        };
-    }
-
-    static void finish(OpenRequest open, Monitor monitor) {
-        int overdue = open.finish();
-        if (overdue > 0) {
-            monitor.count("pieces.overdue", overdue);
-        }
-    }
-
     private void withPacks(Consumer<PackedBatches> action) {
         if (packed != null && packed.exist()) {
             action.accept(packed);
@@ -412,7 +401,7 @@ public final class PieceFetcher {
 
         @Override
         public int width(int timeouts) {
-            return PieceFetcher.width(timeouts, batch.lacking(), storage.size());
+            return BulkFetch.width(timeouts, batch.lacking(), storage.size());
         }
 
         @Override
@@ -458,6 +447,7 @@ public final class PieceFetcher {
         private void onUnpacked(List<Verified<Piece>> pieces) {
             cancel(batch.id);
             done.accept(new FetchedBatch(batch.certified.signedHeader(), pieces));
+            afterUnpacking.run();
         }
 
         void onOffer(NodeId holder, List<Piece> offered) {
@@ -488,7 +478,7 @@ public final class PieceFetcher {
         private void finishIfComplete() {
             if (batch.lacking() == 0) {
                 fetches.remove(batch.id);
-                finish(open, host.monitor());
+                BulkFetch.finish(open, host.monitor());
                 withPacks(packs -> packs.cancel(batch.id));
                 done.accept(batch.fetched());
             }

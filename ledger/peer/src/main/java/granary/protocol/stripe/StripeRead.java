@@ -3,7 +3,6 @@ package granary.protocol.stripe;
 import granary.protocol.batch.BatchCode;
 import granary.protocol.codec.Bytes;
 import granary.protocol.codec.LayoutReader;
-import granary.protocol.codec.LayoutWriter;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.crypto.Hash;
 import granary.protocol.genesis.Committee;
@@ -35,7 +34,10 @@ import java.util.TreeMap;
  */
 final class StripeRead<T> implements Request {
     /** After so many timeouts every storage node has been asked for its shard, and a reader tries manifests that few of them offer. */
-    private static final int PATIENT_TIMEOUTS = 3;
+    private static final int PATIENT_TIMEOUTS = 2;
+
+    /** After so many timeouts, storage nodes that lack the manifest are asked for their shards all the same. */
+    private static final int LAST_RESORT_TIMEOUTS = 3;
 
     /** What is known of one manifest. */
     private static final class Offer {
@@ -62,7 +64,7 @@ final class StripeRead<T> implements Request {
     private final boolean blocksOnly;
     private final StripeReader.Listener<T> listener;
     private final OpenRequest open;
-    private final Map<Peer, LayoutWriter> arriving = new HashMap<>();
+    private final Map<Peer, ShardAssembly> arriving = new HashMap<>();
     private final Map<Peer, Shard> shards = new LinkedHashMap<>();
     private final Map<StripeManifest, Offer> offers = new LinkedHashMap<>();
     private final Set<Peer> askedLeavers = new HashSet<>();
@@ -125,7 +127,11 @@ final class StripeRead<T> implements Request {
         host.network()
                 .sendToAll(
                         asked,
-                        new StorageMessage.ShardRequest(number, height, blocksOnly, isPatient() && !offers.isEmpty()));
+                        new StorageMessage.ShardRequest(
+                                number,
+                                height,
+                                blocksOnly,
+                                timeoutsPassed >= LAST_RESORT_TIMEOUTS && !offers.isEmpty()));
     }
 
     @Override
@@ -137,22 +143,19 @@ final class StripeRead<T> implements Request {
     }
 
     void receive(Peer sender, StorageMessage.ShardPart part) {
-        if (!open.awaits(sender) && !askedLeavers.contains(sender)) {
+        if ((!open.awaits(sender) && !askedLeavers.contains(sender)) || part.totalBytes() > reader.maxAnswerBytes()) {
             return;
         }
-        LayoutWriter answer = part.offset() == 0 ? new LayoutWriter() : arriving.get(sender);
-        if (answer == null || answer.length() != part.offset() || part.totalBytes() > reader.maxAnswerBytes()) {
-            return;
-        }
-        if (answer.raw(part.data().array()).length() < part.totalBytes()) {
-            arriving.put(sender, answer);
+        Optional<byte[]> answer =
+                arriving.computeIfAbsent(sender, _ -> new ShardAssembly()).add(part);
+        if (answer.isEmpty()) {
             open.progressed(sender);
             return;
         }
         arriving.remove(sender);
         askedLeavers.remove(sender);
         boolean isSeated = open.answered(sender);
-        boolean offered = part.totalBytes() > 0 && keep(sender, answer.toArray());
+        boolean offered = part.totalBytes() > 0 && keep(sender, answer.get());
         if (isSeated && part.busyMillis() > 0) {
             open.busy(sender, part.busyMillis());
         } else if (isSeated && !offered) {
@@ -160,7 +163,8 @@ final class StripeRead<T> implements Request {
             open.refused(sender);
         }
         tryBest();
-        if (lacking.size() >= holders().quorum()) {
+        if (lacking.size() >= holders().quorum()
+                || (isPatient() && offers.values().stream().noneMatch(this::isVouchedFor))) {
             doubt();
         }
     }
@@ -281,7 +285,8 @@ final class StripeRead<T> implements Request {
     }
 
     private boolean isPatient() {
-        return timeoutsPassed >= PATIENT_TIMEOUTS;
+        return timeoutsPassed >= PATIENT_TIMEOUTS
+                || holders().nodes().stream().allMatch(seat -> shards.containsKey(seat) || lacking.contains(seat));
     }
 
     private boolean isOpen() {

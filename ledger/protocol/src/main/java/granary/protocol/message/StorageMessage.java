@@ -225,7 +225,7 @@ public sealed interface StorageMessage extends Message {
     }
 
     /**
-     * Carries a part of the answer. The parts come in order.
+     * Carries a part of the answer. All but the last have the greatest length.
      *
      * @param totalBytes is zero if the node has no answer
      * @param busyMillis if above zero, the node has not looked for the shard, and may be asked again after so long
@@ -235,8 +235,10 @@ public sealed interface StorageMessage extends Message {
 
         public ShardPart {
             MalformedException.require(
-                    offset >= 0 && data.length() <= MAX_BYTES && (long) offset + data.length() <= totalBytes,
-                    "a part lies outside its answer");
+                    offset >= 0
+                            && offset % MAX_BYTES == 0
+                            && data.length() == Math.min(MAX_BYTES, (long) totalBytes - offset),
+                    "no answer has such a part");
         }
 
         public static ShardPart none(long request, int busyMillis) {

@@ -33,6 +33,7 @@ public record PackInventory(
         return List.of(
                 new DiskInventory.Item("volumes_closed", volumes.closed()),
                 new DiskInventory.Item("volumes_unpacked", volumes.unpacked().size()),
+                new DiskInventory.Item("volumes_pruned", VolumeCatalogue.floorOn(disk)),
                 new DiskInventory.Item(
                         "volumes_missing",
                         volumes.absent().plus(volumes.damaged()).size()));
@@ -41,17 +42,24 @@ public record PackInventory(
     /** Reads every file that should exist, and describes those that are missing or damaged. */
     public static List<String> flawsOn(Disk disk) {
         var volumes = VolumeCatalogue.Stored.on(disk);
+        long floor = VolumeCatalogue.floorOn(disk);
+        // Volumes get their manifests newest first.
+        long firstManifests = floor > 0
+                ? 0
+                : disk.files().numbers(Packs.MANIFESTS, 0, Long.MAX_VALUE).stream()
+                        .findFirst()
+                        .orElse(Long.MAX_VALUE);
         DiskHeader.Owner owner = DiskHeader.ownerOf(disk).orElseThrow();
         return new PackInventory(
                         owner.network(),
                         owner.node().index(),
                         volumes::closed,
                         volume -> !volumes.unpacked().contains(volume),
-                        kind -> kind.equals(Packs.MANIFESTS)
-                                ? disk.files().numbers(kind, 0, Long.MAX_VALUE).stream()
-                                        .findFirst()
-                                        .orElse(Long.MAX_VALUE)
-                                : 0)
+                        kind -> switch (kind) {
+                            case Packs.MANIFESTS -> firstManifests;
+                            case Packs.PROOFS -> floor;
+                            default -> 0;
+                        })
                 .describeFlaws(disk, name -> "file " + name.number() + " of the " + name.kind())
                 .limit(MAX_NAMED)
                 .toList();

@@ -271,8 +271,7 @@ public final class PackReader implements AutoCloseable {
     }
 
     /** Returns the head of the first volume whose last block is not before this time, by binary search. */
-    @Nullable
-    PackHead firstEndingFrom(long millis) {
+    private @Nullable PackHead firstEndingFrom(long millis) {
         if (reached != null
                 && millis >= reachedFromMillis
                 && millis <= reached.last().timeMillis()) {

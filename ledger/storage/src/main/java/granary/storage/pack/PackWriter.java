@@ -139,11 +139,13 @@ final class PackWriter {
     }
 
     /** The proofs go first. New ones may stand in for a piece of the old pack, while old ones could name a piece that the new pack lacks. */
-    Outcome publish() {
+    Outcome publish(boolean mayLackProofs) {
         if (hasManifests()) {
             manifests.publish();
         }
-        proofs.publish();
+        if (!(mayLackProofs && hasManifests())) {
+            proofs.publish();
+        }
         pack.publish();
         return Outcome.DONE;
     }

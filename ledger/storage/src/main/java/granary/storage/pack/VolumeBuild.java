@@ -38,6 +38,7 @@ final class VolumeBuild {
             Disk disk,
             Volumes volumes,
             Packs packs,
+            VolumeCatalogue catalogue,
             BlockDescent blocks,
             PieceSource peers,
             StripeRebuilder stripes,
@@ -256,7 +257,7 @@ final class VolumeBuild {
     private void check() {
         step(writer::checkNext, () -> {
             if (writer.isChecked()) {
-                step(writer::publish, () -> end(PackWriter.Outcome.DONE));
+                step(() -> writer.publish(volume < parts.catalogue().floor()), () -> end(PackWriter.Outcome.DONE));
             } else {
                 host.clock()
                         .after(

@@ -1,6 +1,7 @@
 package granary.storage.pack;
 
 import granary.protocol.codec.Encodable;
+import granary.protocol.codec.LayoutReader;
 import granary.protocol.codec.LayoutWriter;
 import granary.protocol.genesis.Volumes;
 import granary.protocol.port.Disk;
@@ -26,6 +27,7 @@ import granary.storage.store.StorageTable;
  *
  * <p>In a ledger that prunes, a volume also needs its manifests. It is built again for them, and is not lacking while it has its proofs.
  * Neither of those two files makes it absent. The scrubber finds which are missing after every start, so the disk does not list them.
+ * Below the <b>floor</b> a volume needs no proofs, and is lacking without its manifests.
  */
 public final class VolumeCatalogue {
     /** The record on disk. */
@@ -62,6 +64,9 @@ public final class VolumeCatalogue {
     /** The scrubber's tasks read this. */
     private volatile long closed;
 
+    /** Tasks read this too. */
+    private volatile long floor;
+
     private NumberRanges unpacked;
     private NumberRanges absent;
     private NumberRanges damaged;
@@ -79,10 +84,16 @@ public final class VolumeCatalogue {
         this.packs = packs;
         Stored stored = Stored.on(disk);
         closed = stored.closed();
+        floor = floorOn(disk);
         unpacked = stored.unpacked();
         absent = stored.absent();
         damaged = stored.damaged();
         onChanged();
+    }
+
+    static long floorOn(Disk disk) {
+        byte[] stored = disk.get(StorageTable.FLOOR.first());
+        return stored == null ? 0 : UnreadableDataException.decodeStored(stored, LayoutReader::i64);
     }
 
     /** Whether the block is in a closed volume, so that following it must queue no repair. */
@@ -141,6 +152,9 @@ public final class VolumeCatalogue {
     void report(ImmutableFiles.Name file, FileFlaw flaw) {
         long volume = file.number();
         var one = NumberRanges.of(volume);
+        if (volume < firstWith(file.kind())) {
+            return;
+        }
         if (flaw == FileFlaw.WRONG && !wrong.contains(volume)) {
             monitor.count("alarm.wrong_file", 1);
             monitor.warn(
@@ -192,7 +206,35 @@ public final class VolumeCatalogue {
 
     /** Returns the lowest volume that needs a file of this kind. Tasks may call this. */
     long firstWith(String kind) {
-        return kind.equals(Packs.MANIFESTS) && !packs.haveManifests() ? Long.MAX_VALUE : 0;
+        return switch (kind) {
+            case Packs.MANIFESTS -> packs.haveManifests() ? 0 : Long.MAX_VALUE;
+            case Packs.PROOFS -> floor;
+            default -> 0;
+        };
+    }
+
+    long floor() {
+        return floor;
+    }
+
+    /** The floor rises only once the disk has it, so a start never misses a proof file that was deleted. */
+    void raiseFloor(long volume, Runnable synced) {
+        disk.sync(
+                new Writes()
+                        .put(
+                                StorageTable.FLOOR.first(),
+                                new LayoutWriter().i64(volume).toArray()),
+                () -> {
+                    floor = volume;
+                    withoutProofs = withoutProofs.minus(NumberRanges.of(0, floor));
+                    hasLacked |= !lacking().isEmpty();
+                    synced.run();
+                });
+    }
+
+    /** The volumes whose packs and manifests have no known flaw. */
+    NumberRanges manifested() {
+        return packs.haveManifests() ? sound().minus(withoutManifests) : NumberRanges.EMPTY;
     }
 
     long closed() {
@@ -200,7 +242,10 @@ public final class VolumeCatalogue {
     }
 
     NumberRanges lacking() {
-        return absent.plus(damaged).plus(withoutProofs).plus(wrong.minus(unpacked));
+        return absent.plus(damaged)
+                .plus(withoutProofs)
+                .plus(withoutManifests.minus(NumberRanges.of(floor, Long.MAX_VALUE)))
+                .plus(wrong.minus(unpacked));
     }
 
     /** Whether the node has lacked a volume since it started, even if that has been repaired. */

@@ -82,6 +82,7 @@ public final class VolumePacker {
                 disk,
                 identity.genesis().volumes(),
                 packs,
+                catalogue,
                 new BlockDescent(identity, host),
                 peers,
                 new StripeRebuilder(identity.verifier(), host, packs),

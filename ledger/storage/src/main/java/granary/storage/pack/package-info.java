@@ -11,6 +11,7 @@
  *
  * <p>In a ledger that prunes, a volume has a third file, with its stripes' <b>manifests</b>. A {@code StripeRebuilder} then takes the
  * place of the {@code PieceSource}: it rebuilds every stripe whole, and computes this seat's share and the manifest from it.
+ * The {@code ProofPruner} deletes a volume's proof file once enough holders have read that back.
  */
 @NullMarked
 package granary.storage.pack;

@@ -151,6 +151,19 @@ public final class RetentionTracker {
     }
 
     /**
+     * The others may have pruned the paths of the pieces that this node still lacks up to that height, and it could then never close their
+     * volume. So it goes back to its sealed point, from which it jumps, and repairs those volumes whole.
+     */
+    public void onOutrun(long height) {
+        if (missing.size() > 0 && pieceStore.followed().height() >= height) {
+            var writes = new Writes();
+            readiness.recordLoss(writes);
+            forgetRepairs(writes);
+            followAgain(sealed.get(), writes);
+        }
+    }
+
+    /**
      * A handover or a later final block does not extend this node's chain. The repairs go too, since nobody may still have their
      * batches. Following the chain again finds those that are still needed.
      */

@@ -42,6 +42,9 @@ public enum StorageTable {
     PACKED(12),
     /** One record: the time of the block after the last one that this node has jumped to. */
     JUMPED(13),
+
+    /** The volume below which proof files may be deleted. */
+    FLOOR(14),
     /** One record: the {@link ResumePoint} of a sealed block, through which no piece is lacking. */
     SEALED(20);
 

@@ -53,6 +53,10 @@ public class ScriptedChain {
         return orderers;
     }
 
+    public Block block(long height) {
+        return blocks.get(Math.toIntExact(height - 1));
+    }
+
     public BlockHeader tip() {
         return tip;
     }

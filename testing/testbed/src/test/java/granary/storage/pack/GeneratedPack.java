@@ -26,6 +26,6 @@ public final class GeneratedPack {
             var _ = writer.append(stripe, new StripeShare(own));
         }
         var _ = writer.sync();
-        var _ = writer.publish();
+        var _ = writer.publish(false);
     }
 }

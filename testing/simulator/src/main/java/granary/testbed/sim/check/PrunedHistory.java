@@ -9,7 +9,9 @@ import granary.protocol.erasure.ReedSolomon;
 import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.Role;
 import granary.protocol.genesis.Volumes;
+import granary.protocol.message.NodeStatus;
 import granary.protocol.port.ImmutableFiles.Name;
+import granary.protocol.port.Writes;
 import granary.testbed.sim.Observer;
 import granary.testbed.sim.SimFiles;
 import granary.testbed.sim.SimNode;
@@ -72,6 +74,18 @@ public final class PrunedHistory implements Observer {
                             || node.disk().files().durable().containsKey(new Name("manifests", name.number())),
                     () -> node + " deleted " + name + " before it had the manifests");
             prunedVolumes = Math.max(prunedVolumes, name.number() + 1);
+            rebuildFirst(prunedVolumes);
+        }
+    }
+
+    /** An orderer's floor also deletes the blocks that it has not filed. */
+    @Override
+    public void madeDurable(SimNode node, Writes writes) {
+        if (node.isHonest()
+                && node.isIn(Layer.ORDERING)
+                && node.monitor().metric(NodeStatus.OLDEST_HEIGHT)
+                        > world.genesis().volumes().firstHeight(prunedVolumes)) {
+            prunedVolumes = world.genesis().volumes().of(node.monitor().metric(NodeStatus.OLDEST_HEIGHT));
             rebuildFirst(prunedVolumes);
         }
     }

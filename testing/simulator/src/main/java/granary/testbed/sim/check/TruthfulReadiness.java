@@ -6,7 +6,10 @@ import granary.protocol.crypto.Hash;
 import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.Layer;
 import granary.protocol.port.Disk;
+import granary.protocol.port.ImmutableFiles;
+import granary.protocol.rows.ClosedChain;
 import granary.protocol.rows.FileCatalogue;
+import granary.protocol.volume.FileFloors;
 import granary.testbed.sim.Observer;
 import granary.testbed.sim.SimNode;
 import granary.testbed.sim.SimProcess;
@@ -131,7 +134,9 @@ final class TruthfulReadiness implements Observer {
                         orderer.disk().copy().entries().stream().map(Disk.Entry::value))
                 .toList();
         int from = 0;
-        for (long height = 1; height <= throughHeight; height++) {
+        // Another checker finds an orderer that prunes what the holders cannot give.
+        long floor = new FileFloors(disk).floorOver(new ImmutableFiles.Name(ClosedChain.KIND, 0));
+        for (long height = orderer.epoch().genesis().volumes().firstHeight(floor); height <= throughHeight; height++) {
             Block block = chain.block(height);
             byte[] encoded = block.encode();
             int start = from;

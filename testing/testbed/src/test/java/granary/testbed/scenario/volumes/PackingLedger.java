@@ -45,11 +45,15 @@ final class PackingLedger {
 
     /** Waits until these nodes have sound packs of every volume that has ended by now, and returns how many those are. */
     long awaitPacked(List<SimNode> nodes) {
-        long closed = world.genesis()
-                .volumes()
-                .closedAt(ledger.checkers().chain().tip().height());
+        long closed = closedVolumes();
         world.pollUntil(() -> closed + " packs", () -> nodes.stream().allMatch(node -> packs.hasPacked(node, closed)));
         return closed;
+    }
+
+    long closedVolumes() {
+        return world.genesis()
+                .volumes()
+                .closedAt(ledger.checkers().chain().tip().height());
     }
 
     /** All history must follow from the node's files, with those of just enough others. */
