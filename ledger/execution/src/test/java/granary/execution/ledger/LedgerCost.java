@@ -20,6 +20,7 @@ import java.lang.management.ManagementFactory;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -51,11 +52,16 @@ public final class LedgerCost {
     private long serial;
     private long splitNanos;
 
-    /** Runs the parts in turn, and adds up the time that several cores could have shared. */
+    /** Runs the parts in turn, and adds up the time of all but the longest, which other cores could have taken. */
     private final Parallel parallel = (parts, part) -> {
-        long began = THREADS.getCurrentThreadCpuTime();
-        Parallel.SERIAL.forEach(parts, part);
-        splitNanos += parts > 1 ? THREADS.getCurrentThreadCpuTime() - began : 0;
+        LongSummaryStatistics serial = IntStream.range(0, parts)
+                .mapToLong(index -> {
+                    long began = THREADS.getCurrentThreadCpuTime() - splitNanos;
+                    part.accept(index);
+                    return THREADS.getCurrentThreadCpuTime() - splitNanos - began;
+                })
+                .summaryStatistics();
+        splitNanos += parts > 1 ? serial.getSum() - serial.getMax() : 0;
     };
 
     private LedgerCost() {}
