@@ -31,7 +31,7 @@ Loops ran the old and the new code by turns in one JVM, on a Zen 4 whose other t
 | The weighted sum's steps are scheduled beforehand | Signatures, AVX2 | 10.94 | 10.61 |
 | Coding matrices come from logarithms | Decoding and parsing batches of 12 | 6.74 | 6.03 |
 | The codec throws for itself | Decoding and parsing batches of 170; applying | 3.09; 3.60 | 2.85; 3.39 |
-| [Hints](signature-hints.md) | Signatures, AVX-512; AVX2 | 8.11; 10.50 | 6.69; 7.80 |
+| [Hints](signature-hints.md) | Signatures, AVX-512; AVX2 | 7.31; 9.91 | 6.23; 7.19 |
 
 The optimising compiler inlines no method of an exception's class. So `MalformedException.require` had cost a call for each field that any node read.
 RocksDB's batches now get their size beforehand, and a request without changes is no longer a commit. Neither was measured alone.

@@ -9,7 +9,7 @@ import java.util.List;
  * one. It is safe to share between threads.
  */
 public interface SignatureScheme {
-    /** The length of what {@link #verifyAll(List, LayoutWriter)} writes for one signature. */
+    /** The length of what {@link #verifyAll(List, LayoutWriter)} writes for one signature or key. */
     int HINT_BYTES = 36;
 
     boolean verify(PublicKey key, byte[] message, Signature signature);

@@ -19,7 +19,7 @@ public final class BatchEquation {
     /** Longer batches are checked in parts: they would be no cheaper, and would fall out of the processor's cache. */
     private static final int MAX_EQUATIONS = 2560;
 
-    /** A shorter batch uses no {@linkplain RootHints#ofKeys hints for keys}, so a process that checks only votes and seals never makes their table. */
+    /** A shorter batch uses no {@linkplain RootHints#ofKeys hints for keys}, so a process that checks only votes and seals never makes their table. A disperser needs only a quarter as many. */
     private static final int LEAST_HINTED_KEYS = 128;
 
     private static final KnownPoint MINUS_BASE = Objects.requireNonNull(KnownPoint.of(Curve.negated(Curve.BASE)));
@@ -47,7 +47,7 @@ public final class BatchEquation {
      * Whether every R and A is on the curve and every equation holds. Any thread may call this.
      *
      * @param given hints that another process has written, which change no verdict
-     * @param found receives a hint for each R
+     * @param found receives a hint for each R, and for each key that this process has not met lately
      */
     public static boolean holds(
             List<SignatureEquation> equations,
@@ -61,7 +61,7 @@ public final class BatchEquation {
             var batch = new BatchEquation(some);
             batch.workspace.terms().writeHintsTo(found);
             batch.addAll(some, given);
-            if (!batch.balances(known)) {
+            if (!batch.balances(known, given, found == null ? LEAST_HINTED_KEYS : LEAST_HINTED_KEYS / 4)) {
                 return false;
             }
         }
@@ -88,22 +88,25 @@ public final class BatchEquation {
         }
     }
 
-    private boolean balances(KnownKeys known) {
+    private boolean balances(KnownKeys known, @Nullable RootHints given, int leastHintedKeys) {
         SumTerms terms = workspace.terms();
         terms.add(MINUS_BASE, baseWeight.reduced());
-        boolean usesHints = shares.size() >= LEAST_HINTED_KEYS;
-        var hasHint = new boolean[shares.size()];
-        for (int i = 0; usesHints && i < hasHint.length; i++) {
-            hasHint[i] = RootHints.ofKeys().has(shares.get(i).key());
+        boolean usesHints = shares.size() >= leastHintedKeys;
+        @Nullable RootHints[] tables = new RootHints[shares.size()];
+        for (int i = 0; usesHints && i < tables.length; i++) {
+            tables[i] = RootHints.ofKeys().has(shares.get(i).key()) ? RootHints.ofKeys() : null;
         }
-        for (int i = 0; i < hasHint.length; i++) {
+        for (int i = 0; usesHints && given != null && i < tables.length; i++) {
+            tables[i] = tables[i] == null && given.has(shares.get(i).key()) ? given : tables[i];
+        }
+        for (int i = 0; i < tables.length; i++) {
             KeyShare share = shares.get(i);
             Weight weight = share.weight().reduced();
             KnownPoint point = usesHints ? null : known.find(share.key());
             if (point != null) {
                 terms.add(point, weight);
             } else if (usesHints) {
-                terms.addKey(share.key(), hasHint[i], weight);
+                terms.addKey(share.key(), tables[i], weight);
             } else {
                 terms.add(share.key(), weight);
             }

@@ -13,8 +13,6 @@ final class SumTerms {
     /** The {@linkplain Addends#load choice} that adds nothing: the first term is always the identity. */
     static final int NOTHING = 0;
 
-    private static final int SIGNATURE_BYTES = 64;
-
     private final double[] table;
     private final Weights weights;
 
@@ -24,6 +22,7 @@ final class SumTerms {
     private final Addends addends = new Addends();
     private final Waiting plain = new Waiting();
     private final Waiting newKeys = new Waiting();
+    private final Waiting recentKeys = new Waiting();
     private final Waiting hintedKeys = new Waiting();
     private final Waiting hintedCommitments = new Waiting();
     private @Nullable LayoutWriter found;
@@ -43,6 +42,7 @@ final class SumTerms {
     void clear() {
         plain.count = 0;
         newKeys.count = 0;
+        recentKeys.count = 0;
         hintedKeys.count = 0;
         hintedCommitments.count = 0;
         found = null;
@@ -56,7 +56,7 @@ final class SumTerms {
         plain.add(encoding, weight);
     }
 
-    /** Has a hint written for each signature's R, until the terms are cleared. */
+    /** Has a hint written for each point whose root has to be found, until the terms are cleared. */
     void writeHintsTo(@Nullable LayoutWriter hints) {
         found = hints;
     }
@@ -67,10 +67,10 @@ final class SumTerms {
         hintedCommitments.add(signature, weight);
     }
 
-    /** Adds a point that is likely to come again in another sum. */
-    void addKey(byte[] encoding, boolean hasHint, Weight weight) {
-        Waiting keys = hasHint ? hintedKeys : newKeys;
-        keys.source = hasHint ? RootHints.ofKeys() : null;
+    /** Adds a point that is likely to come again in another sum. The table has a hint for it, or is null. */
+    void addKey(byte[] encoding, @Nullable RootHints hints, Weight weight) {
+        Waiting keys = hints == null ? newKeys : hints.equals(RootHints.ofKeys()) ? recentKeys : hintedKeys;
+        keys.source = hints;
         keys.memory = RootHints.ofKeys();
         keys.add(encoding, weight);
     }
@@ -85,6 +85,7 @@ final class SumTerms {
     boolean finish() {
         plain.decode();
         newKeys.decode();
+        recentKeys.decode();
         hintedKeys.decode();
         hintedCommitments.decode();
         return onCurve;
@@ -133,7 +134,8 @@ final class SumTerms {
                 byte[] encoding = encodings[i / LANES][i % LANES];
                 if (memory != null) {
                     memory.save(encoding, points[i / LANES].x, i % LANES);
-                } else if (found != null && encoding.length == SIGNATURE_BYTES) {
+                }
+                if (found != null && source == null) {
                     RootHints.write(found, encoding, points[i / LANES].x, i % LANES);
                 }
             }

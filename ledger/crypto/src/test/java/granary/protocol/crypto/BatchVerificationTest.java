@@ -37,7 +37,7 @@ class BatchVerificationTest {
         assertThat(disperser.verifyAll(falseAt(7, 300), written)).isFalse();
         assertThat(written.length()).isZero();
         assertThat(disperser.verifyAll(claims, written)).isTrue();
-        assertThat(written.length()).isEqualTo(300 * SignatureScheme.HINT_BYTES);
+        assertThat(written.length()).isBetween(300 * SignatureScheme.HINT_BYTES, 600 * SignatureScheme.HINT_BYTES);
 
         for (int spoilt : new int[] {0, 1, 30, 3000}) {
             byte[] hints = Arrays.copyOf(written.toArray(), written.length() + spoilt % 7);

@@ -53,7 +53,7 @@ class RootHintsTest {
         var terms = new SumTerms(4 * LANES);
         for (int count : List.of(LANES + 1, 2 * LANES + 1)) {
             for (int spoilt = -1; spoilt < count; spoilt++) {
-                for (int kind = 0; kind < 4; kind++) {
+                for (int kind = 0; kind < 5; kind++) {
                     terms.clear();
                     for (int term = 0; term < count; term++) {
                         byte[] encoding = term == spoilt ? offCurve : Curve.BASE;
@@ -62,7 +62,10 @@ class RootHintsTest {
                         } else if (kind == 3) {
                             terms.addHinted(encoding, table, Weight.of(1, 0));
                         } else {
-                            terms.addKey(encoding, kind == 1, Weight.of(1, 0));
+                            terms.addKey(
+                                    encoding,
+                                    kind == 1 ? RootHints.ofKeys() : kind == 2 ? null : table,
+                                    Weight.of(1, 0));
                         }
                     }
                     assertThat(terms.finish()).isEqualTo(spoilt < 0);
