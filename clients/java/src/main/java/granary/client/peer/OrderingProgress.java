@@ -49,6 +49,7 @@ public final class OrderingProgress {
     private long heardMillis = LedgerClock.NEVER;
     private long workHeardMillis = LedgerClock.NEVER;
     private boolean lastWorked;
+    private boolean wasPrompt;
     private boolean crowded;
     private int blocksOfBacklog;
     private long promptInARow;
@@ -103,6 +104,11 @@ public final class OrderingProgress {
         }
         lastWorked = worked;
         promptInARow = prompt && views == blocks ? promptInARow + 1 : 0;
+        // Execution has room again, so whatever waits now is not waiting for that.
+        if (prompt && wasPrompt) {
+            overloadConfirmedMillis = LedgerClock.NEVER;
+        }
+        wasPrompt = prompt;
         boolean isSound = !isStrained(nowMillis) && (!isLedgerLate(nowMillis) || promptInARow >= PROMPT_AGAIN);
         if (!heldBack) {
             long stepMillis = isSound && (worked || onTime)
@@ -125,7 +131,7 @@ public final class OrderingProgress {
         this.crowded = crowded;
     }
 
-    /** Whether the ledger is late for a lack of capacity: seals have lately lagged by a whole deadline, or it is short of processors. */
+    /** Whether the ledger is late for a lack of capacity: seals have lagged by a whole deadline and are not prompt again, or it is short of processors. */
     public boolean isStrained(long nowMillis) {
         return isOverloaded(nowMillis) || isShortOfProcessors(nowMillis);
     }

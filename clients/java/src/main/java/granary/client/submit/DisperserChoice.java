@@ -176,7 +176,7 @@ final class DisperserChoice {
         long failingMillis = cause == Cause.DISPERSER
                 ? nowMillis - disperser.deliveredMillis
                 : handedMillis - disperser.failingSinceMillis;
-        boolean isBrief = strained || failingMillis < deadlineMillis / 2;
+        boolean isBrief = cause == Cause.CROWDED_MACHINE || failingMillis < deadlineMillis / 2;
         if (isBrief && deliveries >= DELIVERIES_PER_FAILURE && cause != Cause.FULL_LINK) {
             deliveries -= DELIVERIES_PER_FAILURE;
             return;

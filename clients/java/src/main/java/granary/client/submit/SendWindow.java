@@ -40,6 +40,7 @@ public final class SendWindow {
     private final long periodMillis;
     private final int perSecond;
     private final TokenBucket reservation;
+    private boolean roundsAreSlow;
     private long narrowedMillis = LedgerClock.NEVER;
     private long weight;
     private long weightBeside;
@@ -76,6 +77,11 @@ public final class SendWindow {
         return answeredOnAverage >= reservedInPeriod;
     }
 
+    /** While a crowded machine makes every round slow, a busy member needs several deadlines' weight in flight to keep its rate. */
+    void setRoundsAreSlow(boolean slow) {
+        roundsAreSlow = slow;
+    }
+
     void narrow() {
         narrowedMillis = clock.steadyMillis();
     }
@@ -88,7 +94,8 @@ public final class SendWindow {
         turnPeriod();
         long widenedMillis = Math.min(WIDENING_MILLIS, clock.steadyMillis() - narrowedMillis);
         long narrow = narrowest + answeredOnAverage;
-        long wide = reserved + Math.max(answeredBefore, answeredInPeriod);
+        long lately = Math.max(answeredBefore, answeredInPeriod);
+        long wide = reserved + Math.max(lately, roundsAreSlow ? PERIODS_AVERAGED * answeredOnAverage : 0);
         return weight - weightBeside >= Math.min(widest, narrow + (wide - narrow) * widenedMillis / WIDENING_MILLIS);
     }
 

@@ -33,6 +33,7 @@ final class LanesNeeded {
     private long neededMillis;
     private long chainFromMillis = Long.MIN_VALUE / 2;
     private long chainWeight;
+    private long orderedPerSecond;
     private long intakeFromMillis = Long.MIN_VALUE / 2;
     private long intakeWeight;
 
@@ -47,17 +48,21 @@ final class LanesNeeded {
         return advised;
     }
 
+    /** The weight that the chain has lately ordered in a second, in all lanes. */
+    long orderedPerSecond() {
+        return orderedPerSecond;
+    }
+
     void onFinal(Block block, boolean crowded, long nowMillis) {
         chainWeight += block.batches().stream().mapToInt(BatchHeader::weight).sum();
         long elapsedMillis = block.header().timeMillis() - chainFromMillis;
         if (elapsedMillis >= CHAIN_MILLIS) {
+            orderedPerSecond = 1000 * chainWeight / elapsedMillis;
             // A long gap is a stall or this node's start, and says nothing of the load.
             if (elapsedMillis < 2 * CHAIN_MILLIS) {
                 need(
                         Math.clamp(
-                                Math.ceilDiv(
-                                        1000 * chainWeight / elapsedMillis,
-                                        crowded ? WEIGHT_OF_CROWDED_LANE : WEIGHT_OF_LANE),
+                                Math.ceilDiv(orderedPerSecond, crowded ? WEIGHT_OF_CROWDED_LANE : WEIGHT_OF_LANE),
                                 least,
                                 all),
                         nowMillis);

@@ -47,6 +47,9 @@ public final class SharedDisperser implements Disperser.Owner {
     /** The lane has a backlog while blocks have passed over more than this weight of its batches. It grows with the capacity. */
     private static final int BACKLOG_WEIGHT = 2 * BatchHeader.MAX_WEIGHT;
 
+    /** A chain that orders less than one part in so many of the capacity orders little. */
+    private static final int SLOW_PART_OF_CAPACITY = 3;
+
     private final class ClientSubmission implements ReservationGate.Entrant {
         private final ClientId client;
         private final long parcel;
@@ -156,8 +159,7 @@ public final class SharedDisperser implements Disperser.Owner {
         disperser = new Disperser(identity.self(), identity.signer(), identity.verifier(), host, 1, this);
         lanes = new LanesNeeded(identity.epoch(), host.clock().steadyMillis());
         gate = new ReservationGate(identity.epoch(), host.clock(), disperser::submit, awaitsBlocks);
-        replies = new SubmitReplies(
-                host, identity.epoch(), lanes::advice, member -> backlogged || gate.holdsBack(member));
+        replies = new SubmitReplies(host, identity.epoch(), lanes::advice, this::hasBacklog);
         int members = Collections.frequency(
                 identity.epoch().capacity().dispersers(), identity.self().index());
         maxWaitingBytesEach = identity.epoch()
@@ -184,6 +186,16 @@ public final class SharedDisperser implements Disperser.Owner {
             host.monitor().count("submits_dropped", 1);
             replies.add(client, submit.parcel(), Intent.REFUSED);
         }
+    }
+
+    /**
+     * A crowded machine that orders little is slow rather than full. Its cost is in the rounds and not in their size, so it
+     * would only save less if clients kept less in flight.
+     */
+    private boolean hasBacklog(int member) {
+        boolean isSlow = host.workers().isCrowded()
+                && lanes.orderedPerSecond() < identity.epoch().capacity().perSecond() / SLOW_PART_OF_CAPACITY;
+        return !isSlow && (backlogged || gate.holdsBack(member));
     }
 
     private TokenBucket rateOfGuest(int member) {
