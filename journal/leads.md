@@ -146,7 +146,6 @@ Half an hour of `scripts/fuzz machines` on `34b7ffae` found nothing in 11 millio
 ## Left by the work on ticks, batches and liars
 
 - In `searched-void-and-hoard` the certificate's 26 kB is the limit: block after block is full at a weight of about 1,000, and leaders still wait for the tick. A leader could propose at once after a full block, or coded proposals could allow a larger one.
-- A shared lane has no window or reservation of its own, so lying members can shut it out, and the client needs many rules to notice. A reservation that follows the member into the shared lane would remove the case.
 - A δ of 35 ms shortened six attacks by 0 to 20% on aged links, and lengthened one. It was not taken, since one view in six already times out on a crowded machine.
 - After a failed view a leader proposes nothing while five executors catch up, so each dead leader costs a second view.
 - An executor on 30,000 volumes spent 61 s of each start asking for checkpoint files that nobody had. A wiped one builds genesis for 3 CPU seconds before it asks for a snapshot.
@@ -154,5 +153,4 @@ Half an hour of `scripts/fuzz machines` on `34b7ffae` found nothing in 11 millio
 - With AVX2 but no FMA, the signatures' warm-up runs for ten minutes in vain. `VectorSupport` could check `UseFMA`.
 - By reading: a heavy clearing can force a thin batch, and a liar could slow a shared lane that way.
 - `scripts/release` ends with only a warning if the training of the class cache fails.
-- Fewer shared dispersers raised the simulated calm median from 254 to 300 ms, over the 10% that is allowed. One lane for each 1,600 transfers a second, and 4,000 only on a crowded machine, gave 254 again. That was not tried against the attacks.
 - `views_per_second` in a benchmark's summary is absurd if the run has a change of epoch.

@@ -85,3 +85,5 @@ Stalling leaders still cause some copies, and the clients' own CPU was not lower
 | **The waiting parcels are dropped** | 1,546 | 1,502 | 1,634 |
 
 The gain is no larger than the difference between seeds, so the test may still be near its limit.
+
+Withdrawn promises and swamped lanes were replaced by [reservations on the shortcut](reserved-shortcuts.md).

@@ -1708,3 +1708,9 @@ Three changes were not listed above:
 `ChaosRunTest.smallLedgersKeepEveryPromiseThroughEveryKindOfFault` demands that the receipt of every kind of entry be fetched in some run. With the new messages, seeds 1 to 60 broke no promise, but fetched none of a `close`.
 The workload fetches one entry of each page at random, and seeds 1 to 160 fetched three closing entries in all, so the test had passed by luck. It now runs seeds 1 to 120, with the same workload and demands.
 That is stricter, but it still rests on luck. The workload should fetch rare kinds on purpose, which would change every seed that trades.
+
+## Shared lanes got windows of their own
+
+- `RestartsWithoutExecutionTest.leadersThatHaveCountedLessThanTheirVotersCannotFailTwoViewsInARow` buries a member's batches under the longest possible queue, whose formula it repeats. That queue now includes the shared lanes' windows,
+  so the test orders that much more first. Its assertions are the same. Without the change it failed only on its premise, that voters refuse the batch.
+- `SharedLanesTest` expects six lanes at 14,000 a second, and not four, because the advice changed. It has no fault.

@@ -81,6 +81,9 @@ class RestartsWithoutExecutionTest {
         long longestQueue = 32_768
                 + cluster.world.genesis().capacity().reservations().stream()
                         .mapToLong(perSecond -> Math.min(16_384, 2L * perSecond))
+                        .sum()
+                + cluster.world.genesis().dispersers().stream()
+                        .mapToLong(node -> cluster.world.genesis().capacity().reservedThrough(node.index()) / 2)
                         .sum();
         order(light, 17_000);
         order(MEMBER, longestQueue + 2000);
