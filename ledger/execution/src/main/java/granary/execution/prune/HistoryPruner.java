@@ -31,6 +31,9 @@ import java.util.function.LongUnaryOperator;
  * The volumes below the floor of the results' files have been <b>deleted</b>. The first is never lower than the second.
  */
 public final class HistoryPruner {
+    /** A signature for a charter counts for a minute or two, even if that charter is then overtaken. So a node keeps all history this long afterwards. */
+    private static final long PROMISE_MILLIS = 180_000;
+
     /** The parts of the executor that keep history. */
     public record Stores(
             Archive archive,
@@ -57,6 +60,7 @@ public final class HistoryPruner {
     private final ArchiverNotices notices;
     private final Runnable stopFetching;
     private NodeIdentity identity;
+    private long promisedUntilMillis = Long.MIN_VALUE;
     private boolean isAtTip;
     private boolean planning;
 
@@ -76,11 +80,15 @@ public final class HistoryPruner {
 
     public void enter(NodeIdentity next) {
         identity = next;
+        promisedUntilMillis = Long.MIN_VALUE;
     }
 
     /** A node that lags may be in an ended epoch, whose archivers have gone. */
     public void tick(boolean atTip) {
         isAtTip = atTip;
+        if (isNamedByPendingCharter()) {
+            promisedUntilMillis = host.clock().steadyMillis() + PROMISE_MILLIS;
+        }
         if (mustKeepAll()) {
             keepAll();
         } else if (isAtTip) {
@@ -108,10 +116,16 @@ public final class HistoryPruner {
 
     private boolean mustKeepAll() {
         return pruning().keepsAll(identity.self())
-                || host.membership()
-                        .pending()
-                        .filter(next -> next.terms().pruning().keepsAll(identity.self()))
-                        .isPresent();
+                || isNamedByPendingCharter()
+                || host.clock().steadyMillis() < promisedUntilMillis;
+    }
+
+    private boolean isNamedByPendingCharter() {
+        return host.membership()
+                .pending()
+                .filter(next -> next.charter().epoch() > identity.epoch().number())
+                .filter(next -> next.terms().pruning().keepsAll(identity.self()))
+                .isPresent();
     }
 
     /** The deleted rows read as absent again, so no read may be running that began before they became a gap. */
