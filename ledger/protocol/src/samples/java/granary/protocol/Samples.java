@@ -190,7 +190,7 @@ public final class Samples {
                         -7, new TreeMap<>(Map.of(255, BATCH.pieces().get(1))), 0),
                 new StorageMessage.Repairing(),
                 new StorageMessage.SealRequest(),
-                new StorageMessage.DeferAcknowledgements(true),
+                new StorageMessage.DeferAcknowledgements(true, List.of(7L)),
                 new StorageMessage.ShardRequest(7, 9, true, true),
                 new StorageMessage.ShardPart(7, 1 << 16, 2 + (1 << 16), Bytes.wrap(new byte[] {1, 2}), 3),
                 new StorageMessage.ReadBack(5, 4),

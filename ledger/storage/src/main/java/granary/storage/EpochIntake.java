@@ -128,8 +128,7 @@ final class EpochIntake {
             case PiecesWanted wanted when layer == Layer.STORAGE -> disperser.onWanted(sender, wanted);
             case SignAlone request when layer == Layer.ORDERING -> loneAcknowledgements.onRequest(sender, request);
             case WantForwarding(boolean wanted) when layer == Layer.EXECUTION -> forwarder.onChoice(sender, wanted);
-            case DeferAcknowledgements(boolean deferred)
-            when layer == Layer.ORDERING -> acknowledger.defer(sender, deferred);
+            case DeferAcknowledgements request when layer == Layer.ORDERING -> acknowledger.defer(sender, request);
             case Voided voided when layer == Layer.EXECUTION -> voidBatches.onReport(sender, voided.batch());
             case Pieces proof when layer == Layer.EXECUTION -> voidBatches.onProof(sender, proof);
             default -> {

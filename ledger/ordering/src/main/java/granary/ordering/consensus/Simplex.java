@@ -134,7 +134,7 @@ public final class Simplex {
         pool = new AcknowledgementPool(identity.verifier(), host, tree.chain());
         pressure = new BackPressure(identity.epoch(), host.clock(), tree.chain(), activeViews);
         pace = new HolderPace(identity.epoch());
-        demand = new AcknowledgementDemand(identity, host, activeViews);
+        demand = new AcknowledgementDemand(identity, host, activeViews, tree.chain());
         schedule = new ProposalSchedule(identity.epoch(), pace, host.clock(), pool, demand);
         builder = new BlockBuilder(verifier, host, pool, pressure, demand);
         validator = new ProposalValidator(verifier, host, tree, pressure, timer, probe, this::step);

@@ -1,6 +1,7 @@
 package granary.ordering.proposal;
 
 import granary.ordering.chain.Ancestry;
+import granary.ordering.chain.FinalizedChain;
 import granary.ordering.view.ActiveViews;
 import granary.ordering.view.DeadlineTimer;
 import granary.ordering.view.ViewState;
@@ -13,6 +14,7 @@ import granary.protocol.genesis.ProtocolVersions;
 import granary.protocol.message.StorageMessage.DeferAcknowledgements;
 import granary.protocol.port.Host;
 import granary.protocol.port.NodeIdentity;
+import java.util.List;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +36,11 @@ public final class AcknowledgementDemand {
     /** Room is scarce when two blocks in a row have over this part of the largest certificate's size. Lanes that flood fill a third, and one batch more. */
     private static final int LARGE_BLOCK_PERCENT = 60;
 
+    /** Holders follow the chain at a relaxed pace, so a request tells them the batches of so many final blocks. */
+    private static final int BLOCKS_UNKNOWN_TO_HOLDERS = 7;
+
     private final NodeId self;
+    private final FinalizedChain chain;
     private final Epoch epoch;
     private final Host host;
     private final ActiveViews views;
@@ -43,7 +49,8 @@ public final class AcknowledgementDemand {
     private @Nullable BlockHeader lastSeen;
     private boolean deferred;
 
-    public AcknowledgementDemand(NodeIdentity identity, Host host, ActiveViews views) {
+    public AcknowledgementDemand(NodeIdentity identity, Host host, ActiveViews views, FinalizedChain chain) {
+        this.chain = chain;
         self = identity.self();
         epoch = identity.epoch();
         this.host = host;
@@ -100,8 +107,19 @@ public final class AcknowledgementDemand {
     private void defer(boolean next) {
         if (next != deferred) {
             deferred = next;
-            host.network().sendToAll(epoch.storage().nodes(), new DeferAcknowledgements(deferred));
+            host.network()
+                    .sendToAll(
+                            epoch.storage().nodes(),
+                            new DeferAcknowledgements(deferred, deferred ? List.of() : latelyOrdered()));
         }
+    }
+
+    private List<Long> latelyOrdered() {
+        return chain.recent().above(chain.head().height() - BLOCKS_UNKNOWN_TO_HOLDERS).reversed().stream()
+                .flatMap(block -> block.batches().stream())
+                .limit(DeferAcknowledgements.MAX_ORDERED)
+                .map(batch -> batch.id().word0())
+                .toList();
     }
 
     private boolean leadsWithin(int ahead) {

@@ -274,8 +274,22 @@ public sealed interface StorageMessage extends Message {
     /**
      * An orderer that will not lead soon asks a storage node to keep its acknowledgements back, or calls that off. It is then
      * sent those that are still of use. Only version 3 and later have this message.
+     *
+     * @param ordered the first words of the ids of the latest final batches, of which the holder may not have heard yet
      */
-    record DeferAcknowledgements(boolean deferred) implements StorageMessage {}
+    record DeferAcknowledgements(boolean deferred, List<Long> ordered) implements StorageMessage {
+        /** A request for acknowledgements names at most this many batches that need none. */
+        public static final int MAX_ORDERED = 160;
+
+        public DeferAcknowledgements {
+            ordered = List.copyOf(ordered);
+            MalformedException.require(ordered.size() <= MAX_ORDERED, "a deferral names too many batches");
+        }
+
+        public DeferAcknowledgements(boolean deferred) {
+            this(deferred, List.of());
+        }
+    }
 
     /** A storage node that has expired pieces to delete asks an executor for its latest seal. */
     record SealRequest() implements StorageMessage {}

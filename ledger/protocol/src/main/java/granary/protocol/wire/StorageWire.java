@@ -69,7 +69,10 @@ final class StorageWire {
                 out.setReadBack(
                         Storage.ReadBack.newBuilder().setVolumes(volumes).setFloor(floor));
             case StorageMessage.WantForwarding(var wanted) -> out.setWantForwarding(wanted);
-            case StorageMessage.DeferAcknowledgements(var deferred) -> out.setDeferAcknowledgements(deferred);
+            case StorageMessage.DeferAcknowledgements(var deferred, var ordered) ->
+                out.setDeferAcknowledgements(Storage.DeferAcknowledgements.newBuilder()
+                        .setDeferred(deferred)
+                        .addAllOrdered(ordered));
             case LaneSuspended() -> out.setLaneSuspended(Storage.LaneSuspended.getDefaultInstance());
             case LaneShared(var processes) ->
                 out.setLaneShared(Storage.LaneShared.newBuilder().setProcesses(processes));
@@ -107,7 +110,10 @@ final class StorageWire {
                 new StorageMessage.ReadBack(
                         in.getReadBack().getVolumes(), in.getReadBack().getFloor());
             case WANT_FORWARDING -> new StorageMessage.WantForwarding(in.getWantForwarding());
-            case DEFER_ACKNOWLEDGEMENTS -> new StorageMessage.DeferAcknowledgements(in.getDeferAcknowledgements());
+            case DEFER_ACKNOWLEDGEMENTS ->
+                new StorageMessage.DeferAcknowledgements(
+                        in.getDeferAcknowledgements().getDeferred(),
+                        in.getDeferAcknowledgements().getOrderedList());
             case LANE_SUSPENDED -> new LaneSuspended();
             case LANE_SHARED -> new LaneShared(in.getLaneShared().getProcesses());
             case SEAL_REQUEST -> new SealRequest();

@@ -8,6 +8,7 @@ import granary.protocol.dispersal.TickPhase;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Principal;
 import granary.protocol.message.StorageMessage.Acknowledged;
+import granary.protocol.message.StorageMessage.DeferAcknowledgements;
 import granary.protocol.port.Host;
 import granary.protocol.port.NodeIdentity;
 import granary.storage.store.BatchKey;
@@ -94,15 +95,18 @@ public final class Acknowledger {
         outstanding.forEach(sent -> host.network().send(orderer, messageOf(sent.signed())));
     }
 
-    public void defer(NodeId orderer, boolean deferred) {
-        if (deferred) {
+    public void defer(NodeId orderer, DeferAcknowledgements request) {
+        if (request.deferred()) {
             deferredSinceMillis.putIfAbsent(orderer, host.clock().steadyMillis());
             return;
         }
         Long sinceMillis = deferredSinceMillis.remove(orderer);
         if (sinceMillis != null) {
+            var ordered = new HashSet<>(request.ordered());
             outstanding.reversed().stream()
                     .takeWhile(sent -> sent.sentMillis() >= sinceMillis)
+                    .filter(sent -> sent.keys().stream()
+                            .anyMatch(key -> !ordered.contains(key.batch().word0()) && pieceStore.isHeld(key)))
                     .toList()
                     .reversed()
                     .forEach(sent -> host.network().send(orderer, messageOf(sent.signed())));
@@ -113,7 +117,7 @@ public final class Acknowledger {
         long lapsedMillis = host.clock().steadyMillis() - MAX_DEFERRAL_MILLIS;
         while (!deferredSinceMillis.isEmpty()
                 && deferredSinceMillis.firstEntry().getValue() <= lapsedMillis) {
-            defer(deferredSinceMillis.firstEntry().getKey(), false);
+            defer(deferredSinceMillis.firstEntry().getKey(), new DeferAcknowledgements(false));
         }
     }
 

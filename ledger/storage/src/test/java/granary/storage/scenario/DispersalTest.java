@@ -282,6 +282,26 @@ class DispersalTest {
     }
 
     @Test
+    void anOrdererGetsNoDeferredAcknowledgementOfBatchesThatItKnowsToBeOrdered() {
+        var layer = new StorageLayer(StorageLayer.SMALL);
+        ScriptedMachine orderer = layer.chain.orderers().getLast();
+        List<NodeId> holders = layer.world.genesis().storage().nodes();
+        orderer.sendToAll(holders, new DeferAcknowledgements(true));
+        layer.chain.setTakingCertificates(false);
+        Certified known = layer.certify(0);
+        Certified waiting = layer.certify(1);
+        layer.world.runFor(100);
+
+        orderer.sendToAll(
+                holders, new DeferAcknowledgements(false, List.of(known.batch().word0())));
+        layer.world.runFor(20);
+
+        assertThat(orderer.received(Acknowledged.class))
+                .hasSize(4)
+                .allMatch(message -> message.acknowledgement().ids().contains(waiting.batch()));
+    }
+
+    @Test
     void anOrdererThatConnectsIsAtOnceSentEveryAcknowledgementThatIsStillOfUse() {
         var layer = new StorageLayer(StorageLayer.SMALL);
         layer.order(0);
