@@ -75,7 +75,8 @@ public final class JvmOptions {
             "granary/protocol/curve/WeightedSum.saveSnapshotsAt",
             "granary/protocol/erasure/*.*");
 
-    private static final List<String> EARLY_COMPILER_FLAGS = List.of(
+    /** The training run is short, so it compiles whatever it has called a few times. */
+    private static final List<String> TRAINING_COMPILER_FLAGS = List.of(
             "-XX:Tier0InvokeNotifyFreqLog=4",
             "-XX:Tier3InvocationThreshold=30",
             "-XX:Tier3MinInvocationThreshold=20",
@@ -90,6 +91,11 @@ public final class JvmOptions {
             "-XX:-DisplayVMOutput",
             // Otherwise a method that the cache's training run met and did not compile waits a hundred times as long.
             "-XX:Tier0ProfileDelayFactor=1",
+            // Lower thresholds compile what only a start needs, and higher ones leave the rarer steps interpreted.
+            "-XX:Tier0InvokeNotifyFreqLog=6",
+            "-XX:Tier3InvocationThreshold=120",
+            "-XX:Tier3MinInvocationThreshold=60",
+            "-XX:Tier3CompileThreshold=1200",
             "-XX:Tier3InvokeNotifyFreqLog=6",
             "-XX:Tier4InvocationThreshold=100",
             "-XX:Tier4MinInvocationThreshold=60",
@@ -137,7 +143,6 @@ public final class JvmOptions {
             flags.addAll(MODEST_INLINING_FLAGS);
         } else {
             flags.add("-XX:CICompilerCount=2");
-            flags.addAll(EARLY_COMPILER_FLAGS);
             flags.addAll(FRUGAL_COMPILER_FLAGS);
             flags.add("-XX:CompilerDirectivesFile=" + compilerDirectives);
         }
@@ -165,7 +170,7 @@ public final class JvmOptions {
      * counters. The kernels are left out of it, so that they still reach the optimising compiler.
      */
     public static List<String> whileTraining() {
-        var flags = new ArrayList<>(EARLY_COMPILER_FLAGS);
+        var flags = new ArrayList<>(TRAINING_COMPILER_FLAGS);
         flags.addAll(List.of("-XX:TieredStopAtLevel=1", "-XX:CompileCommand=quiet"));
         KERNELS.forEach(kernel -> flags.add("-XX:CompileCommand=exclude," + kernel));
         return flags;
