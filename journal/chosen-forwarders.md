@@ -53,3 +53,33 @@ An executor now asks for all of a block's batches of which it has no piece in on
 Batches with some pieces at hand are still fetched singly, since each needs other holders.
 
 A batch with too few forwarded pieces was fetched after 550 ms even while other batches were being ordered. That only fetched hoards, so it now waits for a real stall.
+
+## Completing batches in bulk
+
+Batches with some pieces at hand were the last to be fetched singly, and they were most of the fetched ones: 209,000 requests in the drill's restarts, and 94,000 beside six lying members.
+They now join their block's request, as do the batches of notarized blocks and of a stall. The pieces at hand count, and so does one that is forwarded after its block. Holders that have given fewest are asked first.
+
+All holders get the same request, so some pieces come needlessly. A thin batch shares a request with any other. One whose pieces are over 1 KiB shares only with those that lack about as many, which at most doubles its bytes.
+A request of its own for each holder would be exact. It was not built, since the requester does not say which of those it asks are only probes.
+
+| Single runs of the simulator, 6 s, seed 5 | Single requests; in bulk, before | After |
+|---|---|---|
+| `searched-bare-quorum-and-flood` | 294,053; 4,373 | 3,095; 28,605 |
+| `searched-member-hoards` | 115,339; 6,758 | 8,439; 53,334 |
+
+The second column also has other changes to the clients, which made both attacks' waits longer with or without this one. So no gain in the wait is shown. On real processes the drill's restarts then made 22,000 single requests and 50,000 in bulk.
+
+## Forwarders were replaced wholesale
+
+A miss counted whenever anybody had forwarded the batch. But a lying disperser can give its pieces to only half of the honest holders. Under `searched-member-hoards` an executor then replaced up to 23 of its 24 forwarders at once,
+and took the withholders back, since the reserve was a plain queue. We found this only by printing one executor's choice at each review.
+
+A miss now counts if most of the others forwarded the batch, or if the forwarder has sent nothing for 2 s. The holder that has failed least often is tried next, and a failure without a single piece counts as four.
+In one pair of runs, replacements fell from 1,061 to 219, and the longest wait from 5.2 s to 2.8. These attacks vary a great deal from run to run.
+
+**Asking the quickest holders first gained nothing.** We had guessed that liars which answer just within the timeout were holding fetches up. With and without it, two thirds of the batches took 256 to 511 ms, and the longest waits were 1.81 and 1.76 s. It was not kept.
+
+## A busy lane is checked further ahead
+
+A shared lane could have a weight of 4,096 checked before it was ordered. A lane of 6,000 a second passes that once ordering takes 0.7 s, and the rest was then checked after its block, just when waits were long already.
+A lane may now go beyond its budget by what it has had ordered in about the last 1.5 s, while all lanes together have under 32,768. Junk earns nothing, and the memory grows by about 16 MB at most. The simulator's calm runs never reach the old budget, so the gain was not measured.

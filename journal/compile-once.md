@@ -55,3 +55,26 @@ An orderer's compiling and starting in its first 24 s fell from 6.0 CPU seconds 
 - **Touching the heap stays.** It cost an executor 0.2 CPU seconds and about one second of its start, and it spares the first burst a stall.
 - **Compilers at a low priority lose.** The machine has no idle time to give them, so nodes interpret for longer.
 - **Lower priority for orderers and holders** helped executors, but made the first seconds' waits longer. It also works only among processes of one session or control group, which the benchmark's are and a member's services are not.
+
+## Less to compile
+
+These are thread CPU seconds on four cores with AVX-512 that other work also used. The nodes of each comparison started side by side. A holder of a full-size network that has no peer yet already compiles 4,600 methods, so half of the quick compiler's work is for the start alone.
+
+| Change | Runs | Saves, of about 7 s in the first 20 |
+|---|---|---:|
+| **A holder that does not disperse never warms up batch verification.** It checks about a hundred signatures a second, and would need seven minutes to win that back | One orderer, with and without | 0.9 |
+| **Nodes use copies of the two signed libraries without the signatures.** The cache holds no class of a signed jar, and each start verified both | 3 pairs: 2.56 to 2.69 before, 2.09 to 2.34 after | 0.4 |
+| **Orderers and holders compile after 64 to 120 calls, and not 16 to 30.** Training keeps the low thresholds | An orderer and a holder, under load | 0.4 |
+| The link's key is made by the native library, where the JDK first computed a table | The profile | 0.1 |
+
+By count those save about two cores during the drill's restarts. That was not measured alone. The third costs the loop 1 to 3% in the second minute.
+
+| What did not help | Result |
+|---|---|
+| The usual thresholds, of 128 to 200 calls | 0.5 and 0.3 s saved in the first 24, but a holder's loop is 12% dearer afterwards |
+| Thresholds of 256 to 500 | Nothing saved, and the loop 4 to 22% dearer |
+| No inlining in the packages that only a start uses | Under 0.1 s |
+| Never compiling them | The compiler saves 0.35 s, and the first thread spends 0.25 |
+| Leaving them out of the training | Nothing. We had blamed the cache's decisions, but the node's own low thresholds compiled them |
+
+The JVM checks a signed jar on the class path against no trusted key, so the copies lose no protection. The originals stay in a release, to match its bill of materials.

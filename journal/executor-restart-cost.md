@@ -67,3 +67,24 @@ It builds the ledger of genesis before it asks for a snapshot, which wastes 3 CP
 
 At 100 transfers a second an executor of 4/4/4 spent 15 to 20 ms a tick. Its profile is flat: 38% is sockets, TLS and decoding, 10% reads and their tips, 11% the disk and the mark, and 8% signatures.
 Echoes were repeated four times a second even while blocks flowed, which at full size was 130 of 285 echoes in a tick of 200 ms. They are now repeated only after two ticks without a block.
+
+## Cheaper steps
+
+One executor of 4/4/4 was killed at 3,000 transfers a second, among 2 million accounts, on four full cores with AVX2. These are CPU seconds from one profile of each.
+
+| | Before | After |
+|---|---:|---:|
+| The founding leaves. A plain account is copied into its leaf without being decoded | 1.5 | 0.6 |
+| All of restoring the ledger | 3.9 | 2.3 |
+| Reloading the index's buffer, which no longer reads the results | 0.8 | 0.4 |
+
+A wiped executor's genesis is cheaper by the same first row. It still builds it before it asks for a snapshot.
+
+`StartCost` restored 2 million accounts and 12 million ids and keys from a cold disk on four cores in 5.2 and 5.1 s, against 5.8 and 7.4, by turns. Half of the processor time that is left is RocksDB's reading and checksums.
+
+**The heap is touched after the start.** `AlwaysPreTouch` ran before the first line of Java, for 1 to 3 s. `HeapPages` now has Linux populate the heap's mapping from a thread of its own.
+Our first version began at once, and gained nothing: the first thread got a third of its usual time meanwhile, and the node listened no sooner. We infer that it waited for the lock on the process's mappings, which each call holds.
+So the thread now waits until the node is ready. Writing to each page from Java would avoid that lock, but would crash the process if the collector had just given a region back.
+
+**Still missed.** In the drill an executor listened after 7 s and was ready after 22, with the first version. Compiling takes 11 CPU seconds of its first 24, and the backlog in cold code 14.
+A start also opens its database three times, of which one could go, for 0.2 to 0.3 s. Replaying without checking signatures again, or taking the peers' changes in place of the backlog, would save more, but each executor would no longer check everything.

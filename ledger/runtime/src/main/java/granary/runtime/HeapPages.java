@@ -17,7 +17,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Has Linux back the heap with memory, in the background. The first touch takes up to 2.3 s a GiB on a virtual machine, which the first
- * burst would otherwise pay. The JVM can do this only before the node starts. See journal/executor-start.md.
+ * burst would otherwise pay. The JVM can do this only before the node starts. See journal/executor-restart-cost.md.
  */
 public final class HeapPages {
     /** A node does so if this property is true. */

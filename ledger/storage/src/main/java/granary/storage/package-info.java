@@ -42,7 +42,7 @@
  *       bounded queue.
  *   <li><b>Dispersers:</b> the link, the header's signature, this node's own index, the piece against the root, the
  *       times, the quotas. One piece cannot show that a batch is well coded, so a certificate promises only that every
- *       reader gets the same thing, which may be the verdict "void".
+ *       reader gets the same thing, which may be the verdict "void". A missed piece that they send later is checked against its certified header, and is never signed for.
  *   <li><b>Holders:</b> each piece is checked before it is used, or else what is rebuilt from it is. A holder gets one piece again
  *       for one offer.
  *   <li><b>Ordering:</b> nothing is repaired without a finalization and an unbroken chain of hashes, and a certificate is
