@@ -3,6 +3,7 @@ package granary.ordering.proposal;
 import granary.ordering.chain.Ancestry;
 import granary.ordering.chain.PendingBlocks.Outline;
 import granary.protocol.certificate.AvailabilityCertificate;
+import granary.protocol.dispersal.ProposalCode;
 import granary.protocol.genesis.Epoch;
 
 /**
@@ -25,7 +26,8 @@ final class CertificateLimit {
     CertificateLimit(Epoch epoch) {
         fullBytes = AvailabilityCertificate.maxBytes(epoch.storage());
         thirdBytes = fullBytes / 3;
-        lapViews = epoch.ordering().size();
+        // Where blocks travel in pieces, voters wait for a late one. Smaller blocks would only lengthen the backlog.
+        lapViews = ProposalCode.isUsedIn(epoch) ? 0 : epoch.ordering().size();
     }
 
     /** A block that was on time is final before its child is notarized. */

@@ -2,6 +2,7 @@ package granary.ordering.proposal;
 
 import granary.protocol.certificate.AvailabilityCertificate;
 import granary.protocol.genesis.Epoch;
+import granary.protocol.genesis.MemberId;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Principal;
 import java.util.HashMap;
@@ -9,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /**
  * Reserves room in the certificate for each member, as the chain reserves weight. A member's lane earns bytes at a fixed
@@ -30,7 +32,7 @@ final class RoomReservations {
     private static final long DEPTH_MILLIS = 1500;
 
     /**
-     * A lane with more batches than this to pay for has released a hoard, or is far over its share. It gets no places,
+     * A lane with more batches than this to pay for, and than twice the median member, has released a hoard, or is far over its share. It gets no places,
      * and little room beyond a third of the certificate.
      */
     private static final int MAX_UNPLACED = 8;
@@ -67,8 +69,18 @@ final class RoomReservations {
                     && DearBatches.sharesLaterAnswers(entry, epoch.storage().quorum());
             unplaced.merge(lane, entry.hasPlace() || isFree ? 0 : 1, Integer::sum);
         }
-        unplaced.values().removeIf(count -> count <= MAX_UNPLACED);
+        int most = Math.max(MAX_UNPLACED, 2 * ofMedianMember(unplaced));
+        unplaced.values().removeIf(count -> count <= most);
         return unplaced.keySet();
+    }
+
+    /** While blocks are rare every lane has a backlog. If all counted as floods, blocks would shrink when they need to be full. */
+    private int ofMedianMember(Map<Principal, Integer> unplaced) {
+        int[] rising = IntStream.range(0, epoch.members().size())
+                .map(member -> unplaced.getOrDefault(new MemberId(member), 0))
+                .sorted()
+                .toArray();
+        return rising[rising.length / 2];
     }
 
     /** Gives a place to each waiting batch that its lane can pay for, oldest first. A lane that floods gets none. */

@@ -9,7 +9,6 @@ import granary.protocol.crypto.Hash;
 import granary.protocol.dispersal.ProposalCode;
 import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.NodeId;
-import granary.protocol.genesis.ProtocolVersions;
 import granary.protocol.message.OrderingMessage;
 import granary.protocol.message.OrderingMessage.Proposal;
 import granary.protocol.message.OrderingMessage.ProposalPiece;
@@ -28,9 +27,6 @@ import java.util.function.BiConsumer;
 public final class CodedProposals {
     /** A larger block is sent in pieces. This is about twice a calm ledger's block. */
     private static final int MAX_WHOLE_BYTES = 8 << 10;
-
-    /** With fewer faults to tolerate, a piece would be over a quarter of the block. */
-    private static final int LEAST_FAULTS = 3;
 
     private final NodeIdentity identity;
     private final NodeId self;
@@ -64,7 +60,7 @@ public final class CodedProposals {
         this.tree = tree;
         Epoch epoch = identity.epoch();
         code = new ProposalCode(epoch);
-        isActive = epoch.version() >= ProtocolVersions.THIRD && epoch.ordering().faults() >= LEAST_FAULTS;
+        isActive = ProposalCode.isUsedIn(epoch);
     }
 
     /** Sends this leader's proposal in pieces if that pays, and returns whether it did. */

@@ -118,6 +118,17 @@ class LargeBlocksTest {
         assertThat(longestMillis).isLessThan(300);
     }
 
+    @Test
+    void blocksAreFullWhenEveryMemberHasABacklog() {
+        IntStream.range(0, 10).forEach(_ -> offerOneInEachOf(45));
+
+        cluster.world.runFor(500);
+
+        assertThat(cluster.chain().stream().filter(block -> !block.isEmpty()).limit(4))
+                .hasSize(4)
+                .allMatch(block -> block.bytes() > FULL_BYTES);
+    }
+
     /** A letter for each final block from this view on: small, large or full. */
     private String sizesFrom(long view) {
         return cluster.chain().stream()

@@ -10,6 +10,7 @@ import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.HashDomain;
 import granary.protocol.erasure.ReedSolomon;
 import granary.protocol.genesis.Epoch;
+import granary.protocol.genesis.ProtocolVersions;
 import granary.protocol.message.OrderingMessage.Proposal;
 import granary.protocol.message.OrderingMessage.ProposalPiece;
 import java.util.ArrayList;
@@ -25,6 +26,9 @@ public final class ProposalCode {
     /** A block's header and reservations take less than this beside the certificate. */
     private static final int MAX_BYTES_BESIDE_CERTIFICATE = 2048;
 
+    /** With fewer faults to tolerate, a piece would be over a quarter of the block. */
+    private static final int LEAST_FAULTS = 3;
+
     private final int needed;
     private final int total;
     private final int maxLength;
@@ -36,6 +40,10 @@ public final class ProposalCode {
         total = epoch.ordering().size();
         maxLength = AvailabilityCertificate.maxBytes(epoch.storage()) + MAX_BYTES_BESIDE_CERTIFICATE;
         code = new ReedSolomon(needed, total);
+    }
+
+    public static boolean isUsedIn(Epoch epoch) {
+        return epoch.version() >= ProtocolVersions.THIRD && epoch.ordering().faults() >= LEAST_FAULTS;
     }
 
     /** Returns the pieces by orderer. All who hold the block get the same ones. */
