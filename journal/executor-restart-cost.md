@@ -80,11 +80,12 @@ One executor of 4/4/4 was killed at 3,000 transfers a second, among 2 million ac
 
 A wiped executor's genesis is cheaper by the same first row. It still builds it before it asks for a snapshot.
 
-`StartCost` restored 2 million accounts and 12 million ids and keys from a cold disk on four cores in 5.2 and 5.1 s, against 5.8 and 7.4, by turns. Half of the processor time that is left is RocksDB's reading and checksums.
+`StartCost` restored 2 million accounts and 12 million ids and keys from a cold disk on four cores in 5.2 and 5.1 s, against 5.8 and 7.4, by turns. With 20 million accounts it took 9.3 s in one run, and 11.8 under the profiler. Neither figure has the JVM's own start of about 2 s, and no run on eight cores was made.
+The keys still wait for the whole register, although they need only its leaves. Half of the processor time that is left with 2 million is RocksDB's reading and checksums.
 
 **The heap is touched after the start.** `AlwaysPreTouch` ran before the first line of Java, for 1 to 3 s. `HeapPages` now has Linux populate the heap's mapping from a thread of its own.
 Our first version began at once, and gained nothing: the first thread got a third of its usual time meanwhile, and the node listened no sooner. We infer that it waited for the lock on the process's mappings, which each call holds.
 So the thread now waits until the node is ready. Writing to each page from Java would avoid that lock, but would crash the process if the collector had just given a region back.
 
-**Still missed.** In the drill an executor listened after 7 s and was ready after 22, with the first version. Compiling takes 11 CPU seconds of its first 24, and the backlog in cold code 14.
+**The target of 5 s is still missed.** In the drill on a quiet host, with the first version and with other work, half of the executors were ready after 15 s. On a busier host that took 22 s, and of the first 24 compiling took 11 CPU seconds and the backlog in cold code 14.
 A start also opens its database three times, of which one could go, for 0.2 to 0.3 s. Replaying without checking signatures again, or taking the peers' changes in place of the backlog, would save more, but each executor would no longer check everything.
