@@ -70,7 +70,7 @@
  *   <li>A final block names only certified batches, each at a block time between its cut and its expiry, and none that
  *       an earlier block names.
  *   <li>No final block overdraws a reservation or the spare, so the chain grows no faster than its charter allows.
- *   <li>Final blocks are kept for ever, and a node that lacks any is not ready.
+ *   <li>Final blocks are kept until the holders' notices let them be pruned, and a node that lacks any other is not ready.
  *   <li>Every final block that a node holds can be served and proven, however far it lies below a finalization.
  * </ul>
  *

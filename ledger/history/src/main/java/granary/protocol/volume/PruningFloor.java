@@ -56,10 +56,13 @@ public final class PruningFloor {
     public long volumes() {
         Committee holders = epoch.storage();
         return epoch.terms().pruning().prunes()
-                ? Math.max(
-                        namedBy(holders.quorum(), StorageMessage.ReadBack::volumes),
-                        namedBy(holders.faults() + 1, StorageMessage.ReadBack::floor))
+                ? Math.max(namedBy(holders.quorum(), StorageMessage.ReadBack::volumes), alreadyPruned())
                 : 0;
+    }
+
+    /** Returns the volume below which an honest holder may have pruned, whatever the present charter says. */
+    public long alreadyPruned() {
+        return namedBy(epoch.storage().faults() + 1, StorageMessage.ReadBack::floor);
     }
 
     /** Returns the highest number that so many current notices reach. */

@@ -33,10 +33,13 @@ public final class DecodedStripe {
     private final List<Block> blocks;
     private final List<BatchHeader> batches;
     private final int[] offsets;
+    private final boolean isVouchedFor;
     private final BitSet odd = new BitSet();
 
-    private DecodedStripe(BatchCode code, StripeManifest manifest, SortedMap<Integer, Bytes> bySeat) {
+    private DecodedStripe(
+            BatchCode code, StripeManifest manifest, SortedMap<Integer, Bytes> bySeat, boolean isVouchedFor) {
         this.code = code;
+        this.isVouchedFor = isVouchedFor;
         this.bySeat = bySeat;
         int offset = manifest.blocksPieceBytes(code);
         var in = new LayoutReader(code.bytesOf(piecesAt(0, offset, seat -> seat), manifest.blocksBytes()));
@@ -62,14 +65,23 @@ public final class DecodedStripe {
 
     /** Returns nothing unless the shards decode to linked blocks, one of which has this digest. */
     static Optional<DecodedStripe> of(
-            BatchCode code, StripeManifest manifest, SortedMap<Integer, Bytes> bySeat, Hash known) {
+            BatchCode code,
+            StripeManifest manifest,
+            SortedMap<Integer, Bytes> bySeat,
+            boolean isVouchedFor,
+            Hash known) {
         try {
-            return Optional.of(new DecodedStripe(code, manifest, bySeat))
+            return Optional.of(new DecodedStripe(code, manifest, bySeat, isVouchedFor))
                     .filter(stripe -> stripe.blocks.stream()
                             .anyMatch(block -> block.digest().equals(known)));
         } catch (MalformedException _) {
             return Optional.empty();
         }
+    }
+
+    /** Whether more than f holders offer the manifest, so that an honest one has computed it. */
+    public boolean isVouchedFor() {
+        return isVouchedFor;
     }
 
     /** Lowest first. */

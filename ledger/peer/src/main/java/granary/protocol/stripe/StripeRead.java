@@ -34,10 +34,10 @@ import java.util.TreeMap;
  */
 final class StripeRead<T> implements Request {
     /** After so many timeouts every storage node has been asked for its shard, and a reader tries manifests that few of them offer. */
-    private static final int PATIENT_TIMEOUTS = 2;
+    private static final int PATIENT_TIMEOUTS = 3;
 
     /** After so many timeouts, storage nodes that lack the manifest are asked for their shards all the same. */
-    private static final int LAST_RESORT_TIMEOUTS = 3;
+    private static final int LAST_RESORT_TIMEOUTS = 4;
 
     /** What is known of one manifest. */
     private static final class Offer {
@@ -104,9 +104,14 @@ final class StripeRead<T> implements Request {
         if (trying) {
             return timeouts == 0 ? 1 : 0;
         }
-        return timeouts == 0
-                ? Math.max(reader.code.piecesNeeded(), holders().faults() + 1)
-                : holders().size();
+        int enough = Math.max(reader.code.piecesNeeded(), holders().faults() + 1);
+        // Each read of blocks waits for the one before, and they are small. So it asks enough holders never to wait for
+        // a liar.
+        return switch (timeouts) {
+            case 0 -> blocksOnly ? enough + holders().faults() : enough;
+            case 1 -> holders().faults();
+            default -> holders().size();
+        };
     }
 
     @Override
@@ -204,8 +209,9 @@ final class StripeRead<T> implements Request {
         Offer offer = best.get();
         var atHand = new LinkedHashMap<>(shards);
         var matches = new HashMap<>(offer.matches);
+        boolean isVouchedFor = isVouchedFor(offer);
         trying = true;
-        host.workers().runInBackground(() -> attempt(offer.manifest, atHand, matches), attempt -> {
+        host.workers().runInBackground(() -> attempt(offer.manifest, isVouchedFor, atHand, matches), attempt -> {
             trying = false;
             if (isOpen()) {
                 conclude(offer, attempt);
@@ -214,7 +220,8 @@ final class StripeRead<T> implements Request {
     }
 
     /** Runs as a task. */
-    private Attempt<T> attempt(StripeManifest manifest, Map<Peer, Shard> atHand, Map<Peer, Boolean> matches) {
+    private Attempt<T> attempt(
+            StripeManifest manifest, boolean isVouchedFor, Map<Peer, Shard> atHand, Map<Peer, Boolean> matches) {
         BatchCode code = reader.code;
         var bySeat = new TreeMap<Integer, Bytes>();
         atHand.forEach((sender, shard) -> {
@@ -229,7 +236,8 @@ final class StripeRead<T> implements Request {
                 : new Attempt<>(
                         matches,
                         true,
-                        DecodedStripe.of(code, manifest, bySeat, digest).flatMap(listener::check));
+                        DecodedStripe.of(code, manifest, bySeat, isVouchedFor, digest)
+                                .flatMap(listener::check));
     }
 
     private void conclude(Offer offer, Attempt<T> attempt) {

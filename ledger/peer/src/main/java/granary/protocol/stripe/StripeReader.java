@@ -22,7 +22,7 @@ import java.util.OptionalLong;
 /** Reads stripes from the holders' packs. Its reads share what it has learnt of each holder. */
 public final class StripeReader {
     /** The shortest wait for a stripe's shards before more storage nodes are asked. */
-    private static final long MIN_TIMEOUT_MILLIS = 400;
+    private static final long MIN_TIMEOUT_MILLIS = 150;
 
     /** The longest wait for a stripe's shards, while most storage nodes' answers are that late. */
     private static final long MAX_TIMEOUT_MILLIS = 60_000;

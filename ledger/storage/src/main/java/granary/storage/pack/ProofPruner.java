@@ -148,13 +148,12 @@ public final class ProofPruner {
     }
 
     private void followNotices() {
-        long allowed = notices.volumes();
-        long floor = Math.min(allowed, catalogue.closed());
+        long floor = Math.min(notices.volumes(), catalogue.closed());
         if (floor > catalogue.floor() && !raising) {
             raising = true;
             catalogue.raiseFloor(floor, () -> raising = false);
         }
-        if (allowed > catalogue.closed() && host.clock().steadyMillis() >= outrunMillis) {
+        if (notices.alreadyPruned() > catalogue.closed() && host.clock().steadyMillis() >= outrunMillis) {
             outrunMillis = host.clock().steadyMillis() + OUTRUN_MILLIS;
             holder.onOutrun(packs.volumes.lastHeight(catalogue.closed()));
         }

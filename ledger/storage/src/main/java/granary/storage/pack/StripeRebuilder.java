@@ -126,6 +126,9 @@ final class StripeRebuilder {
                     || !shards.blocks().getLast().header().equals(stripe.last())) {
                 return Optional.empty();
             }
+            if (!shards.isVouchedFor() && !areCertified(place -> !shards.isOdd(place))) {
+                return Optional.empty();
+            }
             BitSet lacking = certifiedAmong(shards::isOdd);
             return lacking.isEmpty()
                     ? shareOf(shards, lacking, Map.of()).map(share -> new Plan(shards, lacking, share))
@@ -210,6 +213,11 @@ final class StripeRebuilder {
                 first = end;
             }
             return certified;
+        }
+
+        /** Runs as a task. */
+        private boolean areCertified(IntPredicate places) {
+            return IntStream.range(0, batches.size()).filter(places).allMatch(certifiedAmong(places)::get);
         }
 
         /** Runs as a task, and returns nothing if the shards have a false batch. */

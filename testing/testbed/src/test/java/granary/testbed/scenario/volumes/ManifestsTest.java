@@ -63,7 +63,7 @@ class ManifestsTest {
     @Test
     void justEnoughTrueShardsAndOneTrueManifestGiveAVolume() {
         var packing = new PackingLedger(1, new TestGenesis(new NetworkSize(4, 15, 4)).with(LATER));
-        packing.payFor(3000);
+        packing.payFor(8000);
         packing.awaitSwept();
         List<SimNode> all = packing.ledger.storage();
         SimNode reader = all.get(5);
@@ -80,13 +80,18 @@ class ManifestsTest {
             removeAll(holder, Packs.MANIFESTS);
         }
 
-        var lost = List.of(new Name(Packs.PACK, 1), new Name(Packs.PACK, 2), new Name(Packs.MANIFESTS, 2));
+        List<Name> lost = before.keySet().stream()
+                .filter(name -> name.kind().equals(Packs.PACK) || name.number() == 2)
+                .toList();
         reader.crash();
         lost.forEach(reader.disk().files()::remove);
         reader.start();
 
         packing.world.runUntil(() -> reader.disk().files().durable().keySet().containsAll(lost), 120_000);
         assertThat(reader.disk().files().durable()).containsAllEntriesOf(before);
+        assertThat(reader.monitor().metric("alarm.wrong_file"))
+                .as("false batches that only the last check met")
+                .isZero();
     }
 
     @Test

@@ -41,6 +41,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Holders delete their proof files and orderers their blocks, and nothing is lost. After every deletion, the simulator's checker rebuilds all
@@ -172,12 +173,16 @@ class PrunedVolumesTest {
     }
 
     /** It follows the chain all the while, so it has no reason to jump. */
-    @Test
-    void aHolderThatLacksPiecesWhosePathsAreGoneRepairsTheirVolumes() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aHolderThatLacksPiecesWhosePathsAreGoneRepairsTheirVolumes(boolean pruningEnds) {
         SimNode node = ledger.storage().stream()
                 .filter(holder -> !world.genesis().dispersers().contains(holder.id()))
                 .findFirst()
                 .orElse(ledger.storage().getLast());
+        // Until the end it hears no notice, by which it would learn that it is too late.
+        SimNetwork.Rule deaf =
+                world.links().drop(sent -> sent.to().equals(node) && sent.carries(StorageMessage.ReadBack.class));
         SimNetwork.Rule starved = world.links()
                 .drop(sent -> sent.to().equals(node)
                         && !sent.from().equals(node)
@@ -193,9 +198,15 @@ class PrunedVolumesTest {
                         .allMatch(holder -> lowest(holder, Packs.PROOFS) > volumes
                                 && holder.monitor().metric("proof_files_deleted") > 0),
                 120_000);
+        if (pruningEnds) {
+            ledger.replacing(List.of())
+                    .change(terms -> terms.withPruning(Pruning.NONE))
+                    .enact();
+        }
         others.forEach(SimNode::restart);
 
         starved.lift();
+        deaf.lift();
 
         packing.demandHistoryWith(node);
     }
