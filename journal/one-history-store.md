@@ -16,8 +16,7 @@ would have to be read for ever anyway. So there are two forms behind the one lis
 **Attestations are still filed.** The plan was to drop them after eight days. No peer has them, and nothing may go by age alone, so `ClosedAttestations` and `SetAsideRows` stay.
 
 **A file is deleted by raising its kind's floor,** which is one synced row. The files below it are removed afterwards, and again at each start, so no crash leaves half a deletion.
-Taking them off the list was the plan, but five readers take an unlisted file for one that has no rows. They stay listed, and read as lost. Nothing raises a floor yet.
-Before one is raised for proof files, `PackReader` must learn to do without them, or it will have them built again.
+Taking them off the list was the plan, but five readers take an unlisted file for one that has no rows. They stay listed, and read as lost. Orderers and executors raise floors. Holders [delete their proof files in another way](manifests.md#options).
 
 **One pace.** On a crowded machine every slice of scrubbing, plain filing or filling gaps earns a rest: 1 s for 16 MiB, where a row counts 256 bytes and a file that is read whole an eighth of its length, or nine times as long as the slice took. All of a node's work shares the rests.
 A slice waits only for those that were earned before it asked, so none starves. Owed pieces, lost disks and damaged files do not use the pace. Packing keeps its own, which must finish a volume before the next.

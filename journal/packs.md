@@ -47,6 +47,8 @@ Holders begin a volume at a random moment in the first quarter of the next, and 
 
 ## Room for certificates and pruning
 
+[Manifests](manifests.md) have since used this room.
+
 A shard's layout follows from the blocks alone: a batch without a piece takes its place as zeros. The head has each shard's hash, as the leaves of a pack's root, and a version.
 Paths are in a file of their own, which could be deleted. Two things are left to do then. A holder that has its piece of a wrongly coded or uncertified batch keeps it in the shard, so a certified root must mask it.
 And the pieces that prove a batch wrongly coded are in the proof file, so they must outlive it. Only the simulator's checker reads the coded blocks so far.

@@ -2,6 +2,9 @@
 
 **Open.** It is what the fix of [B2560](B2560-damaged-proof-files-strand-a-volume.md) leaves. Found in the simulator, by a model. It needs the same part of a proof file lost on nearly every holder, which is beyond the fault limits, and one of two lies as well.
 
+**It has ended in a ledger whose charter prunes,** however long that keeps history. Its [manifests](../manifests.md) mend every proof file beside 20 liars and a wrongly coded batch, as `ManifestsTest` shows.
+A wrongly coded batch is then stranded only if its pieces are lost from both the proof files and the manifests. The rest of this page is about other ledgers.
+
 **A wrongly coded batch.** No choice of its pieces decodes to its root, so its paths follow only from all n pieces. A holder that never had its piece, or has lost its pack, cannot rebuild it.
 Then nothing that is left shows the batch void, and no fix is possible in this format. The volume's other batches are not mended either, since its files are written whole.
 

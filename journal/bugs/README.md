@@ -619,6 +619,7 @@ Each file says how its bug showed, what caused it, how it was fixed, what that c
 | [B2803](B2803-an-early-search-fetched-five-copies.md) | The early search for a parcel fetched five copies of its results | fixed |
 | [B2990](B2990-a-holder-asked-itself-for-a-damaged-piece.md) | A holder asked itself for a damaged piece, and gave up its database | fixed |
 | [B2991](B2991-ready-on-answers-that-did-not-verify.md) | An orderer was ready on answers that it could not verify | fixed |
+| [B3050](B3050-liars-could-split-the-manifests.md) | Liars could give honest holders different manifests | fixed |
 
 ## What the fixes cost together
 
