@@ -47,10 +47,10 @@ that is 260 GB, or **4.3 times**. This is a sum of parts. No full-size network h
 | Twenty answer 350 ms late | 221 | 1.2 |
 
 Hashing, decoding and coding again did 86 to 126 MB in a processor second with batches of 83 kB, and 93 to 105 with 17 kB, on cores that were busy with other work. A holder has two background threads.
-So a day's 60 GB should take 5 to 9 minutes, and about 10 on a gigabit link, or 11 to 14 there beside liars. **No whole day has been repaired, and none on real processes or under load.** A crowded machine keeps to the old shared rate, which 20 liars can cut tenfold.
+So a day's 60 GB should take 5 to 9 minutes, and about 10 on a gigabit link, or 12 to 14 there beside liars. **No whole day has been repaired, and none on real processes or under load.** A crowded machine keeps to the old shared rate, which 20 liars can cut tenfold.
 
 **An old ledger.** A ledger of 0.4.0 at 4/4/4, with volumes of 16 blocks, was upgraded. Version 3 deleted nothing. A charter then began pruning, beside 1,171 keyed payments, none of which failed. In turn a holder and an orderer were killed,
-two were rolled back to before the charter, five of one holder's files were zeroed or deleted, and two were wiped. All became verified again, and an audit from genesis passed with one holder down. Its 26 old keys, its bank file and its 10,008 accounts gave their original answers.
+two were rolled back to before the charter, five of one holder's files were zeroed or deleted, and two were wiped. All became verified again, and an audit from genesis passed with one holder down. Its 26 old keys, its bank file and its 10,008 accounts gave their original answers, in a later start. The first try at that hung, since gateways did not yet ask archivers for old transactions.
 
 ## Wrong guesses
 
