@@ -45,6 +45,28 @@ All together, without the hints and the bounds, each pair by turns:
 | Applying blocks of 2,000, the register, and the rows to store | 5.9; 6.6; 6.4 | 5.7; 6.1; 6.1 |
 | Applying a block of 25,000 on four cores, by the clock | 2.47; 2.65 | 2.03; 2.08 |
 
+## In a network
+
+One network of 4/4/4 on four overloaded cores ran two executors with all these changes and the hints, beside two with the old classes. Each row is one run of 85 s, of which 30 were measured. Both had no violation.
+
+| µs a transfer | Workers, before | After | The machine's thread, before | After |
+|---|---|---|---|---|
+| AVX2, 9,000 a second | 21.3; 21.3 | 17.2; 17.4 | 11.8; 12.8 | 12.6; 12.7 |
+| AVX-512, 10,000 a second | 16.3; 16.7 | 13.8; 13.9 | 12.5; 10.4 | 12.1; 12.3 |
+
+So the workers gained a sixth to a fifth, and the machine's thread nothing that these runs show. At such rates most of its time is the fixed cost of ticks and reads, which depends on the clients that chose it.
+
+On separate machines the two commits ran on different hosts and at different rates, once each. The later had the hints for R, and none for keys. The figures are the median and the range of 13 executors, in µs a transfer.
+
+| | Before, at 152,000 a second | After, at 131,000 |
+|---|---|---|
+| Applying, by the clock | 2.26 (1.94 to 5.96) | 2.03 (1.49 to 3.41) |
+| Updating the register, by the clock | 0.59 (0.54 to 2.42) | 0.57 (0.39 to 1.11) |
+| All processor time | 19.8 (18.3 to 25.9) | 19.7 (16.6 to 25.9) |
+
+**That shows no gain in processor time,** though the fixed cost weighs more at the lower rate, and the hosts differ by more than the gain. Where a host withholds two of the eight cores, applying still takes over 3 µs.
+Probably a helper that has begun a part and lost its core holds up the join, and a block now has more joins.
+
 ## What failed
 
 | Attempt | Result |
@@ -60,7 +82,7 @@ All together, without the hints and the bounds, each pair by turns:
 
 ## How far from the roofline
 
-**The target of 14 µs with AVX-512 is missed.** On separate machines an executor took 19 µs before these changes, and the loops suggest about a fifth less now. The profile is flat. What is left, in the loops above with AVX-512:
+**The target of 14 µs with AVX-512 is missed.** On separate machines an executor takes 17 µs at best. The profile is flat. What is left, in the loops above with AVX-512:
 
 | | µs | Why it stays |
 |---|---:|---|
