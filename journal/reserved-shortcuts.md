@@ -17,6 +17,7 @@ And the busiest member waited over 20 s while the median was 1 s. There were fou
 |---|---|---|
 | Orderers | A shared lane has a window of its own, of half a second of its members' reservations | `LaneStarvation` |
 | Dispersers (`ReservationGate`) | A member within its reserved rate enters the lane at once. Heavy members take turns, and together may have under way 1,024 and what the lane had ordered in the last 0.3 s. After a deadline each gets its reserved rate in any case. A disperser with such a queue fetches each block at once | `SubmitRates`, swamping, withdrawn promises, and the client's rules for a lack of room |
+| Dispersers | What a member offers counts against its reservation even if it is refused. So a flooder is no guest anywhere, and has no claim on a full lane | A reservation at each disperser that would have it |
 | Replies | They say whether the lane, or this member, has a backlog. A client on the shortcut narrows its window only then. A crowded machine that orders under a third of the capacity says no | Narrowing on any lag |
 | Clients | Beyond its reservation, a parcel's time counts from the disperser's last delivery. One failure in ten deliveries is excused, and so is one while the ledger ran nothing | |
 | Clients (`Penalty`) | A member stays away 30 s only if the ledger was in good order. Otherwise it stays 1.4 s, four times as long at each recurrence, and no longer than the trouble. On a crowded machine it is always 1.4 s, and the own lane cuts in every sixth tick | One pause with several exceptions |
@@ -31,15 +32,18 @@ These are single simulated runs at 31/60/13 with a weight of 16, and seed 101 un
 |---|---|---|---|
 | 40,000 for 6 s on 22 cores, Zipf: longest wait; in own lanes; bytes dispersed | 8.3 s; 55%; 1.20 | 5.9 s; 0%; 1.01 | 5.2 s; 0%; 1.01 |
 | `searched-flood-and-pause`: longest wait; late in a million | 2.8 s; 131,881 | 2.5 s; 54,620 | |
-| `ten-leaders-in-a-row`: longest wait; in own lanes | 2.1 s; 64% | 2.1 s; 64% | 1.9 s; 21%, before the last row of clients' rules |
+| `ten-leaders-in-a-row`: longest wait; in own lanes | 2.1 s; 64% | 2.1 s; 64% | 1.9 s; 21%, before strain ended with prompt seals |
 | `searched-bare-quorum-and-flood`, liars in fixed seats, seed 5: median; longest wait | 1.9 s; 4.1 s | | 1.8 s; 3.4 s |
 | The drill's first five restarts on 22 cores: longest wait; late in a million | 2.4 s; 2,774 | 2.8 s; 23,930 | |
 
 Distrust after a broken promise, with the shorter excuse, took `searched-void-and-hoard` from a longest wait of 4.1 s to 3.4. It had been 4.5.
+With all rules and the orderers' changes it is 2.9 s, with 69,699 late in a million against 237,308.
+Counting what flooders offer took ten stalling leaders with eleven flooding members from 32,223 late in a million to 11,372. In both runs 85% still went in own lanes, although the dispersers were honest.
 The calm median is 299 ms with a lane for each 4,000 a second, 259 for each 2,500, and 255 for each 1,600.
 
-On real processes, with only the first four rows, 0%, 0% and 15% went in own lanes in the burst, under six liars and in the restarts. The burst had no late transfer, and a worst p99 of 1.8 s.
+On real processes, without the penalties, the advice and the rule for flooders, 0%, 0% and 15% went in own lanes in the burst, under six liars and in the restarts. The burst had no late transfer, and a worst p99 of 1.8 s.
 The restarts still collapsed, with three blocks a second, and the busiest member still waited longest. The rule for a crowded machine that orders little came after that.
+On a quiet machine, with [executors first](executors-first.md) and the others' changes of that hour, the same rules had 2,132 late in a million in the restarts, a longest wait of 2.8 s, and none in own lanes.
 
 ## Light members under twice the highest rate
 
@@ -77,6 +81,7 @@ They used to flee to their own lanes. They now wait behind their lane's unordere
 
 - Execution's longest queue grew by the shared lanes' windows, which is 31,500.
 - A client on a crowded machine is patient whenever views fail, so a lying disperser then costs it about 2 s, and again after each return.
+- Stalling leaders beside flooding members still drive members from honest dispersers, since blocks of junk look like a ledger that has gone on.
 - A false promise can still cost 2D + T. A stall must cause no copies, and a client cannot tell it from a disperser that fails as the stall begins.
 - The simulator's machine never reports that it is crowded, so the rules for that are tested only with scripted nodes.
 - The half pace stays, and batches and acknowledgements cost what they did.

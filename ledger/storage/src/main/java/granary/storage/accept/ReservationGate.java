@@ -11,13 +11,16 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * Carries the members' reservations into a shared lane. A lane is ordered oldest first, so a backlog must wait here, where other
  * members can pass it. What a member sends at no more than its reserved rate enters the lane at once. A member that sends more is
  * <b>heavy</b>. The heavy members take turns, and together get only as much into the lane as it has lately had ordered. But once a
- * submission has waited for a receipt deadline, its member gets at least its reserved rate, however slow the lane is.
+ * submission has waited for a receipt deadline, its member gets at least its reserved rate, however slow the lane is. While the lane
+ * is full, a member that offers more than its reservation has no such claim, since it has its own lane besides.
  */
 final class ReservationGate {
     /** The heavy members may have this weight under way, and as much more as the lane has just had ordered. It grows with the capacity. */
@@ -40,6 +43,9 @@ final class ReservationGate {
 
         long takenMillis();
 
+        /** Whether all that its member had offered lately was within the whole depth of its reservation. */
+        boolean isWithinReservation();
+
         /** The part of its weight that may still take room in the lane. */
         int unorderedWeight();
     }
@@ -55,6 +61,7 @@ final class ReservationGate {
     private final long roundMillis;
 
     private final Consumer<Submission> lane;
+    private final BooleanSupplier isFull;
     private final Runnable awaitsBlocks;
     private final Map<Integer, TokenBucket> reservations = new TreeMap<>();
     private final FairQueue<Entrant> waiting = new FairQueue<>(Entrant::memoryBytes, 32 << 10);
@@ -67,9 +74,11 @@ final class ReservationGate {
     private boolean ticking;
 
     /** @param awaitsBlocks is run whenever a submission waits for the news that the lane's batches are ordered */
-    ReservationGate(Epoch epoch, Clock clock, Consumer<Submission> lane, Runnable awaitsBlocks) {
+    ReservationGate(
+            Epoch epoch, Clock clock, Consumer<Submission> lane, BooleanSupplier isFull, Runnable awaitsBlocks) {
         this.clock = clock;
         this.lane = lane;
+        this.isFull = isFull;
         this.awaitsBlocks = awaitsBlocks;
         capacity = epoch.capacity();
         tickMillis = epoch.timing().tickMillis();
@@ -111,9 +120,11 @@ final class ReservationGate {
 
     void admit() {
         long sinceMillis = clock.steadyMillis() - deadlineMillis;
+        boolean full = isFull.getAsBoolean();
+        Predicate<Entrant> hasClaim =
+                entrant -> entrant.takenMillis() <= sinceMillis && (!full || entrant.isWithinReservation());
         waiting
-                .removeWhile(entrant ->
-                        !entrant.isWanted() || (entrant.takenMillis() <= sinceMillis && payFromReservation(entrant)))
+                .removeWhile(entrant -> !entrant.isWanted() || (hasClaim.test(entrant) && payFromReservation(entrant)))
                 .stream()
                 .filter(Entrant::isWanted)
                 .forEach(this::enter);
@@ -123,7 +134,9 @@ final class ReservationGate {
                 .removeIf(heavy ->
                         heavy.getValue() < clock.steadyMillis() - HEAVY_MILLIS && waitingBytesOf(heavy.getKey()) == 0);
         long room = capacity.scaled(LEAST_HEAVY_WEIGHT)
-                + lately.stream().mapToLong(Ordered::weight).sum() * (heavyMillis.size() > 1 ? 100 : LONE_PERCENT) / 100
+                + lately.stream().mapToLong(Ordered::weight).sum()
+                        * (full ? 0 : heavyMillis.size() > 1 ? 100 : LONE_PERCENT)
+                        / 100
                 - underWay.stream()
                         .filter(entrant -> heavyMillis.containsKey(entrant.member()))
                         .mapToLong(Entrant::unorderedWeight)

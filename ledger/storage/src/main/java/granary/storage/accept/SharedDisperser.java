@@ -50,18 +50,23 @@ public final class SharedDisperser implements Disperser.Owner {
     /** A chain that orders less than one part in so many of the capacity orders little. */
     private static final int SLOW_PART_OF_CAPACITY = 3;
 
+    /** A member that has offered more than its reservation is within it again about this long after it stops. */
+    private static final long MOST_DEBT_MILLIS = 1000;
+
     private final class ClientSubmission implements ReservationGate.Entrant {
         private final ClientId client;
         private final long parcel;
         private final List<Bytes> transactions;
         private final long takenMillis = host.clock().steadyMillis();
         private final boolean promised;
+        private final boolean withinReservation;
         private final int weight;
         private final int memoryBytes;
         private int unorderedWeight;
         private boolean incomplete;
 
-        ClientSubmission(ClientId client, Submit submit, boolean promised) {
+        ClientSubmission(ClientId client, Submit submit, boolean promised, boolean withinReservation) {
+            this.withinReservation = withinReservation;
             this.client = client;
             this.promised = promised;
             parcel = submit.parcel();
@@ -81,6 +86,11 @@ public final class SharedDisperser implements Disperser.Owner {
         @Override
         public long takenMillis() {
             return takenMillis;
+        }
+
+        @Override
+        public boolean isWithinReservation() {
+            return withinReservation;
         }
 
         @Override
@@ -140,7 +150,7 @@ public final class SharedDisperser implements Disperser.Owner {
     private final SubmitReplies replies;
     private final LanesNeeded lanes;
     private final ReservationGate gate;
-    private final Map<Integer, TokenBucket> guestRates = new TreeMap<>();
+    private final Map<Integer, TokenBucket> offeredRates = new TreeMap<>();
     private final long maxWaitingBytesEach;
     private boolean backlogged;
 
@@ -158,7 +168,8 @@ public final class SharedDisperser implements Disperser.Owner {
         this.readiness = readiness;
         disperser = new Disperser(identity.self(), identity.signer(), identity.verifier(), host, 1, this);
         lanes = new LanesNeeded(identity.epoch(), host.clock().steadyMillis());
-        gate = new ReservationGate(identity.epoch(), host.clock(), disperser::submit, awaitsBlocks);
+        gate = new ReservationGate(
+                identity.epoch(), host.clock(), disperser::submit, () -> backlogged && !isSlow(), awaitsBlocks);
         replies = new SubmitReplies(host, identity.epoch(), lanes::advice, this::hasBacklog);
         int members = Collections.frequency(
                 identity.epoch().capacity().dispersers(), identity.self().index());
@@ -169,16 +180,21 @@ public final class SharedDisperser implements Disperser.Owner {
 
     public void onSubmit(ClientId client, Submit submit) {
         Epoch epoch = identity.epoch();
-        long nowMillis = host.clock().steadyMillis();
         if (!epoch.hasLane(identity.self())
                 || epoch.disperserOf(client.member()).isEmpty()) {
             host.monitor().blame(client, Fault.UNEXPECTED_MESSAGE);
-        } else if (hasRoomFor(client.member()) && (readiness.maySign() || !replies.areSent())) {
-            boolean promised = replies.areSent() && submit.parcel() != Submit.UNNUMBERED;
-            var submission = new ClientSubmission(client, submit, promised);
-            if (isGuest(client.member())) {
-                rateOfGuest(client.member()).spend(submission.weight(), nowMillis);
-            }
+            return;
+        }
+        long nowMillis = host.clock().steadyMillis();
+        TokenBucket offered = offeredRateOf(client.member());
+        long debtMillis = offered.waitMillis(nowMillis);
+        boolean promised = replies.areSent() && submit.parcel() != Submit.UNNUMBERED;
+        var submission = new ClientSubmission(client, submit, promised, debtMillis == 0);
+        // What is refused counts too, so a flooder is never within its reservation.
+        if (debtMillis < MOST_DEBT_MILLIS) {
+            offered.spend(submission.weight(), nowMillis);
+        }
+        if (hasRoomFor(submission) && (readiness.maySign() || !replies.areSent())) {
             lanes.onSubmit(submission.weight(), nowMillis);
             replies.add(client, submit.parcel(), promised ? Intent.PROMISED : Intent.BEST_EFFORT);
             gate.add(submission);
@@ -188,19 +204,22 @@ public final class SharedDisperser implements Disperser.Owner {
         }
     }
 
+    private boolean hasBacklog(int member) {
+        return !isSlow() && (backlogged || gate.holdsBack(member));
+    }
+
     /**
      * A crowded machine that orders little is slow rather than full. Its cost is in the rounds and not in their size, so it
      * would only save less if clients kept less in flight.
      */
-    private boolean hasBacklog(int member) {
-        boolean isSlow = host.workers().isCrowded()
+    private boolean isSlow() {
+        return host.workers().isCrowded()
                 && lanes.orderedPerSecond() < identity.epoch().capacity().perSecond() / SLOW_PART_OF_CAPACITY;
-        return !isSlow && (backlogged || gate.holdsBack(member));
     }
 
-    private TokenBucket rateOfGuest(int member) {
+    private TokenBucket offeredRateOf(int member) {
         int perSecond = identity.epoch().capacity().reservationOf(member);
-        return guestRates.computeIfAbsent(
+        return offeredRates.computeIfAbsent(
                 member,
                 _ -> new TokenBucket(
                         perSecond, BlockBudget.depthOf(perSecond), host.clock().steadyMillis()));
@@ -210,7 +229,8 @@ public final class SharedDisperser implements Disperser.Owner {
         return gate.waitingBytesOf(member) + disperser.waitingBytesOf(member);
     }
 
-    private boolean hasRoomFor(int member) {
+    private boolean hasRoomFor(ClientSubmission submission) {
+        int member = submission.member();
         if (!isGuest(member)) {
             return waitingBytesOf(member) < maxWaitingBytesEach;
         }
@@ -219,7 +239,7 @@ public final class SharedDisperser implements Disperser.Owner {
                 .mapToLong(this::waitingBytesOf)
                 .sum();
         return isWelcome(member)
-                && rateOfGuest(member).waitMillis(host.clock().steadyMillis()) == 0
+                && submission.isWithinReservation()
                 && ofGuests < identity.epoch().capacity().scaled(MAX_WAITING_BYTES_OF_GUESTS);
     }
 
@@ -263,12 +283,12 @@ public final class SharedDisperser implements Disperser.Owner {
                     block.header().timeMillis(),
                     own.stream().mapToInt(BatchHeader::weight).sum());
         }
-        gate.admit();
         // A batch that is certified and proposed without delay is in a block within this time.
         Timing timing = identity.epoch().timing();
         long dueMillis = 2 * timing.tickMillis() + 3 * timing.delayMillis();
         backlogged = disperser.weightCutBefore(segment.last().timeMillis() - dueMillis)
                 > identity.epoch().capacity().scaled(BACKLOG_WEIGHT);
+        gate.admit();
     }
 
     public void onWanted(NodeId holder, PiecesWanted wanted) {
