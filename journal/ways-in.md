@@ -137,7 +137,8 @@ What is left of a single payment's profile is flat: the collector has 13%, wakin
 
 With 4,096 payments in progress the live heap was 147 MiB, against 265 charged. With 509 bulks of 100 it was 146 MiB, against 293.
 Four of `scripts/gateway-crowd`'s floods ran on the four cores, and the modest caller was always served. But under "small trees" `/ready` took 14 s, where 5 are promised.
-Whether the earlier code does the same on four cores is not known: that run ended without a result.
+A second run took 6.3 s, and `d21de96e` took 0.9 s, as it refused three quarters of that flood where this code refused none. So on a small machine
+this is probably a price of the further places, but no run has isolated that change.
 
 ### Bulks of operations
 
