@@ -104,3 +104,37 @@ Ticks, batches and an executor's start have all changed since those runs. On 32 
 3. Do the drill and the worst attacks leave anybody late on real TCP with 0.1% loss, when no node takes processors from another?
 
 The smallest answer is again one machine for each node, of the manual's least sizes.
+
+There were 111 virtual machines with AVX-512, all 40 ms apart, of the same sizes as before. Five executors kept the index, and every transfer had its own signature and a payment key.
+The hosts were shared, and some machines lost up to half of their processors' time. Links were tunnels with packets of 60,000 bytes, under BBR.
+
+### The first runs
+
+These are single runs. A *merged* one was checked whole, and had no violation. In the others one load machine did not begin, so the figures are from the other five's own counts, with five sixths of the load.
+
+| Commit | Run | Result |
+|---|---|---|
+| `429a09eb` | 150,000 a second for 30 s, merged | Median 428 ms, worst p99 834 ms, none late. An executor took 2.9 cores |
+| | 250,000 for 30 s, merged | 175 in a million late within reservations, and 88,963 in all. The busiest members waited 12 s. Two thirds of the batches went in own lanes |
+| | The drill without `replace`, with 0.1% loss | No load machine ever had more than 0.7 s of its load waiting |
+| | A power cut at 40,000, 15 s into the load | Executors were ready 7 to 9 s after the start, but for two starved ones. First saves came after 7.5 s, and the offered rate after 11.5 s |
+| | Five attacks of 20 s, with 0.1% loss | One load machine's honest members waited at most 9.3, 3.8, 3.1, 1.2 and 2.3 s |
+| `065e5291` | The same attacks, merged | 244,343 late in a million. The longest waits were 16, about 6, 2.1, 1.7 and 3.4 s |
+| | 250,000 for 40 s | Three load machines missed the start, so only 131,000 ran |
+
+The attacks were these, by liars who kept their seats:
+
+1. Ten orderers stall, eleven members flood, and four executors withhold results.
+2. Ten orderers stall and hide their blocks, and nineteen holders corrupt pieces.
+3. Nineteen dispersers withhold, ten orderers lead slowly, and four executors answer late.
+4. Nineteen dispersers flood, and ten orderers censor.
+5. Fourteen members code wrongly, twenty dispersers hoard, ten orderers lead slowly, and four executors sign false roots.
+
+**The simulator had flattered the attacks.** Beside ten liars a view needs all 21 honest orderers, and three of those had lost nearly half of their two cores. Honest views then missed the deadline one after another, and nothing became final for up to 4 s.
+In the simulator every honest orderer is as quick as the next. `scripts/faults/slow-honest-orderers.csv` now plays that case.
+Waiting longer for a block that has the voter's own vote ended those runs of failures. But in the next trial three or four blocks a second then carried only half of the honest load beside the flood.
+
+**At 250,000 the executors had 2.5 of their 8 cores idle.** Applying a block, which one thread leads, took 0.72 s of each second on a quiet machine and 0.9 on a robbed one. Four executors lagged, which narrowed the spare.
+
+**What went wrong with the trials themselves.** A reading of every balance ends only while no balance changes, so a slow load machine never finished once the others had begun to warm up. Each now waits as long again as its own reading took.
+That made the lead of 55 s too short in the last run. We also once started a trial again from the same folders, and its nodes rightly took themselves for restored copies and refused to vote.
