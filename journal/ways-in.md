@@ -139,6 +139,8 @@ With 4,096 payments in progress the live heap was 147 MiB, against 265 charged. 
 Four of `scripts/gateway-crowd`'s floods ran on the four cores, and the modest caller was always served. But under "small trees" `/ready` took 14 s, where 5 are promised.
 A second run took 6.3 s, and `d21de96e` took 0.9 s, as it refused three quarters of that flood where this code refused none. So on a small machine
 this is probably a price of the further places, but no run has isolated that change.
+That flood's bodies were just under the 64 KiB above which only two are parsed at once, so hundreds of threads were ready to run ahead of the probe. The limit is now 16 KiB.
+On four crowded cores the longest probe then took 3.0 s, against 7.7 s and under 5 s in two runs before. That is too few runs to call it settled.
 
 ### Bulks of operations
 

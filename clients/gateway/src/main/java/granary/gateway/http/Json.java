@@ -37,7 +37,7 @@ public final class Json {
     /** Many large trees that grow at once keep the collector and the processors from every other request. */
     private static final Semaphore LARGE_PARSES = new Semaphore(2, true);
 
-    private static final int MAX_SMALL_BYTES = 64 << 10;
+    private static final int MAX_SMALL_BYTES = 16 << 10;
 
     private Json() {}
 
