@@ -108,7 +108,8 @@ public final class ClosedHistory {
 
     /** Does the same within the series that begins with that file. The given writes take effect with it, and follow its own. */
     public void deleteBetween(Name series, long lowestKept, Writes then) {
-        if (lowestKept <= Math.max(series.number(), floorOver(series))) {
+        long before = Math.max(series.number(), floorOver(series));
+        if (lowestKept <= before) {
             return;
         }
         Writes writes = damaged.forget(series, lowestKept, new Writes());
@@ -118,6 +119,12 @@ public final class ClosedHistory {
                         .forEach(table -> writes.deleteRange(
                                 layout.firstKey(table, series.number()), layout.firstKey(table, lowestKept))));
         disk.floors().raise(host, series, lowestKept, writes.append(then));
+        layoutOf(series.kind())
+                .ifPresent(layout -> disk.write(
+                        new Writes(),
+                        () -> layout.tables()
+                                .forEach(table -> disk.reclaim(
+                                        layout.firstKey(table, before), layout.firstKey(table, lowestKept)))));
     }
 
     /** Returns the lowest file of this kind that has not been deleted. */

@@ -215,6 +215,7 @@ public final class StatusCommand extends BaseCommand implements Callable<Integer
         overview.margins().forEach(margin -> lines.add("  " + overview.inWords(margin)));
         lines.add("\n" + (all || reports.size() <= MOST_NODES_LISTED ? nodes.whole() : nodes.brief()));
         lines.add(readyInWords(reports));
+        lines.addAll(new KeptHistory(network.epoch().terms(), reports).inWords());
         List<SlowNode> slow = SlowNode.among(network.epoch(), reports);
         slow.stream().limit(all ? slow.size() : MOST_SLOW_LISTED).forEach(node -> lines.add(node.inWords()));
         if (!all && slow.size() > MOST_SLOW_LISTED) {
