@@ -56,3 +56,9 @@ Each attack below began after three calm seconds, with `--load 15000 --links 40:
 ## What is left
 
 An acknowledgement that was kept back could say for how long. Voters would then time the leader exactly as before, the bound would not grow, and two views' notice would be enough.
+
+## Naming what is ordered
+
+A request for acknowledgements now names the batches of the last seven final blocks, by eight bytes of each id. A holder then skips the acknowledgements that it only thought to be of use.
+In single simulated runs of 8 s at 15,000 a second, all orderers together received 3.7 MB/s on short links, where they had 5.0. On 40 ms links it was 4.4 against 7.1. These count the layouts' bytes, without framing or TLS.
+The bound is unchanged, since only final batches are named. Three views' notice in place of four would save a fifth more, and was not tried.

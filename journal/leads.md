@@ -145,9 +145,8 @@ Half an hour of `scripts/fuzz machines` on `34b7ffae` found nothing in 11 millio
 
 ## Left by the work on ticks, batches and liars
 
-- In `searched-void-and-hoard` the certificate's 26 kB is the limit: block after block is full at a weight of about 1,000, and leaders still wait for the tick. A leader could propose at once after a full block, or coded proposals could allow a larger one.
+- While views are slow and all members use their own lanes, [the certificate's room](leaders-and-backlogs.md#what-is-left) limits the rate. Holders could sign a list that the leader chooses.
 - A δ of 35 ms shortened six attacks by 0 to 20% on aged links, and lengthened one. It was not taken, since one view in six already times out on a crowded machine.
-- After a failed view a leader proposes nothing while five executors catch up, so each dead leader costs a second view.
 - An executor on 30,000 volumes spent 61 s of each start asking for checkpoint files that nobody had. A wiped one builds genesis for 3 CPU seconds before it asks for a snapshot.
 - A wiped orderer counts answers to its start whose certificates it cannot verify. B2991 mended only the other case.
 - With AVX2 but no FMA, the signatures' warm-up runs for ten minutes in vain. `VectorSupport` could check `UseFMA`.
