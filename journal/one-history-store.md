@@ -62,4 +62,4 @@ An executor listed all its files of attestations before it started, which is now
 
 One run of `scripts/measure-age years` had 30,000 volumes, on four cores of a machine at a load of 45 to 90. It was cut short, and gives no ratio to a young ledger. An orderer was ready after 12 s, and a holder worked after 11 s.
 **An executor worked after 17 s, and was ready only after 78 s.** Its log shows that it spent 61 s on the checkpoint files that it lacked, where a young one spent 2 s. The generator writes none of those, and 234 were due.
-The `CheckpointKeeper` asks its peers for each in turn before the node is ready, and forgets at every restart that nobody has them. A real ledger pays that for every period whose checkpoint no executor has. It is not fixed.
+The `CheckpointKeeper` asks its peers for each in turn before the node is ready, and forgets at every restart that nobody has them. A real ledger pays that for every period whose checkpoint no executor has. It has [since been fixed](archivers.md).
