@@ -620,6 +620,7 @@ Each file says how its bug showed, what caused it, how it was fixed, what that c
 | [B2990](B2990-a-holder-asked-itself-for-a-damaged-piece.md) | A holder asked itself for a damaged piece, and gave up its database | fixed |
 | [B2991](B2991-ready-on-answers-that-did-not-verify.md) | An orderer was ready on answers that it could not verify | fixed |
 | [B3050](B3050-liars-could-split-the-manifests.md) | Liars could give honest holders different manifests | fixed |
+| [B3051](B3051-a-silent-holder-slowed-packing.md) | A silent holder made packing fall behind | fixed |
 
 ## What the fixes cost together
 

@@ -168,7 +168,8 @@ final class StripeRead<T> implements Request {
             open.refused(sender);
         }
         tryBest();
-        if (lacking.size() >= holders().quorum()
+        // With f holders silent, the others either vouch for a manifest, or so many of them lack one.
+        if (lacking.size() >= reader.code.piecesNeeded()
                 || (isPatient() && offers.values().stream().noneMatch(this::isVouchedFor))) {
             doubt();
         }

@@ -132,6 +132,28 @@ class ManifestsTest {
         assertThat(node.disk().files().durable()).containsAllEntriesOf(before);
     }
 
+    /** B3051. Just one peer has packed the backlog, so only the silent one could vouch for its manifests. */
+    @Test
+    void aSilentHolderDoesNotMakePackingFallBehind() {
+        var packing = new PackingLedger(1, new TestGenesis(NetworkSize.SMALL).with(LATER));
+        List<SimNode> holders = packing.ledger.storage();
+        packing.world
+                .links()
+                .drop(sent ->
+                        sent.from().equals(holders.getFirst()) && sent.carries(StorageMessage.PiecesAnswer.class));
+
+        holders.subList(2, 4).forEach(holder -> holder.disk().files().setRoom(0));
+        packing.payFor(16_000);
+        long volumes = packing.awaitPacked(holders.subList(1, 2));
+        SimNode late = holders.get(2);
+        late.disk().files().setRoom(Long.MAX_VALUE);
+        packing.world.runUntil(() -> late.monitor().metric("volumes_packed") > 0);
+
+        assertThat(packing.world.reaches(() -> late.monitor().metric("volumes_packed") >= volumes, 800 * volumes))
+                .as("it packs faster than a busy chain closes volumes")
+                .isTrue();
+    }
+
     private static void removeAll(SimNode node, String kind) {
         SimFiles files = node.disk().files();
         List.copyOf(files.durable().keySet()).stream()
