@@ -140,7 +140,7 @@ Four of `scripts/gateway-crowd`'s floods ran on the four cores, and the modest c
 A second run took 6.3 s, and `d21de96e` took 0.9 s, as it refused three quarters of that flood where this code refused none. So on a small machine
 this is probably a price of the further places, but no run has isolated that change.
 That flood's bodies were just under the 64 KiB above which only two are parsed at once, so hundreds of threads were ready to run ahead of the probe. The limit is now 16 KiB.
-On four crowded cores the longest probe then took 3.0 s, against 7.7 s and under 5 s in two runs before. That is too few runs to call it settled.
+On four crowded cores the longest probe then took 3.0 and 0.3 s, against 7.7 s and under 5 s before. That is too few runs to call it settled.
 
 ### Bulks of operations
 
