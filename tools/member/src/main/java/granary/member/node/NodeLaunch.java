@@ -26,9 +26,9 @@ public final class NodeLaunch {
         NodeIdentity identity = config.files().identityIn(directory);
         Layer layer = identity.self().layer();
         JvmOptions options = preparedOptions();
-        ClassPath classPath = UnsignedJars.in(ClassPath.ofNode());
+        ClassPath classPath = ClassPath.ofNode();
 
-        var words = new ArrayList<>(List.of("/usr/bin/env", "CLASSPATH=" + classPath));
+        var words = new ArrayList<>(List.of("/usr/bin/env", "CLASSPATH=" + UnsignedJars.in(classPath)));
         JvmOptions.ENVIRONMENT.forEach((name, value) -> words.add(name + "=" + value));
         words.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         words.addAll(NodeCache.of(classPath).flags());
