@@ -129,6 +129,17 @@ class LargeBlocksTest {
                 .allMatch(block -> block.bytes() > FULL_BYTES);
     }
 
+    @Test
+    void aSharedLaneIsNotPassedOverWhileEveryMemberHasABacklog() {
+        IntStream.range(0, 10).forEach(_ -> offerOneInEachOf(45));
+        cluster.world.runFor(200);
+
+        SignedHeader shared = cluster.offer(
+                cluster.batches.next(cluster.world.genesis().dispersers().getFirst(), 500));
+
+        assertThat(cluster.awaitOrdered(shared)).isLessThan(Timing.STANDARD.receiptDeadlineMillis() / 2);
+    }
+
     /** A letter for each final block from this view on: small, large or full. */
     private String sizesFrom(long view) {
         return cluster.chain().stream()

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import granary.protocol.chain.Vote.Choice;
 import granary.protocol.genesis.MemberId;
+import granary.protocol.message.OrderingMessage;
 import granary.protocol.message.OrderingMessage.Cast;
 import granary.protocol.message.OrderingMessage.ProposalPiece;
 import granary.testbed.byzantine.plan.Lie;
@@ -36,6 +37,35 @@ class LateBlocksTest {
                 .delay(envelope -> envelope.from() == cluster.orderer(12) && envelope.carries(Cast.class) ? 200 : 0);
 
         assertThat(cluster.waitsOver(4000).getLast()).isLessThan(1000);
+    }
+
+    /** Four orderers send only votes to nullify and echoes that stretch no deadline, so every block needs the slow one's. */
+    @Test
+    void blocksAreFinalAlthoughOneNeededOrdererIsAlwaysLateAndNoDeadlineStretches() {
+        List<SimNode> abstaining = cluster.orderers().subList(0, 4);
+        cluster.world
+                .links()
+                .drop(envelope -> abstaining.contains(envelope.from())
+                        && !envelope.carries(OrderingMessage.Echo.class)
+                        && !(envelope.message() instanceof Cast(var vote)
+                                && vote.statement().choice() == Choice.NULLIFY));
+        cluster.world
+                .links()
+                .delay(envelope -> envelope.from() == cluster.orderer(12)
+                                && envelope.to() != envelope.from()
+                                && envelope.carries(OrderingMessage.class)
+                        ? 200
+                        : 0);
+
+        cluster.world
+                .links()
+                .rewrite(envelope ->
+                        abstaining.contains(envelope.from()) && envelope.message() instanceof OrderingMessage.Echo echo
+                                ? new OrderingMessage.Echo(echo.number(), 0, 0, false)
+                                : envelope.message());
+
+        // The bound allows T + (9 + 5k)δ to reach an honest leader, and 4δ for ordering.
+        assertThat(cluster.waitsOver(4000).getLast()).isLessThan(100 + (9 + 5 * 4 + 4) * 50);
     }
 
     @Test
