@@ -153,3 +153,13 @@ Half an hour of `scripts/fuzz machines` on `34b7ffae` found nothing in 11 millio
 - By reading: a heavy clearing can force a thin batch, and a liar could slow a shared lane that way.
 - `scripts/release` ends with only a warning if the training of the class cache fails.
 - `views_per_second` in a benchmark's summary is absurd if the run has a change of epoch.
+
+## Left by the work on the rate and on pruning
+
+- Beyond what executors can run, clients copy their parcels and executors run both copies. On separate machines that turned an offer of 250,000 a second into 180,000 saved.
+- On real links `searched-void-and-hoard` made transfers wait 12.6 s, far longer than in the simulator. The cause is unknown.
+- Ten liars and one slow honest orderer stretch the deadline, and stalling leaders then use all of it.
+- After a stall, ragged batches cost about 1 kB each in a certificate. Holders could sign a list that the leader chooses, at about 230 bytes a batch.
+- A read of the present asks all 13 executors for their tips, and ignores the 1.7 kB of finalization that comes with each.
+- The training run of the nodes' cache leaves its vote marks in `/dev/shm`.
+- A trial cannot play `replace`.

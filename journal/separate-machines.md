@@ -138,3 +138,28 @@ Waiting longer for a block that has the voter's own vote ended those runs of fai
 
 **What went wrong with the trials themselves.** A reading of every balance ends only while no balance changes, so a slow load machine never finished once the others had begun to warm up. Each now waits as long again as its own reading took.
 That made the lead of 55 s too short in the last run. We also once started a trial again from the same folders, and its nodes rightly took themselves for restored copies and refused to vote.
+
+### After the changes to lanes, leaders and restarts
+
+These are single runs of `250bfbf3` on fresh machines, all merged, with no violation and nothing unanswered.
+
+| Run | Result |
+|---|---|
+| The drill without `replace`, with 0.1% loss | **None of 2,780,290 was late.** The median was 469 ms, and the longest wait 1.6 s |
+| Six attacks in 156 s, with 0.1% loss | 222,822 late in a million |
+| 250,000 a second for 120 s | **Only about 180,000 a second were saved** while the load lasted, and the longest wait was 128 s. The final balances were not read, so two checks were not made |
+| A power cut at 40,000, 70 s into the load | POWER |
+
+| Attack | Late | Longest wait, s |
+|---|---:|---:|
+| The first of those above, for 20 s | 166,159 | 4.7 |
+| `searched-bare-quorum-and-flood` | 46,699 | 6.9 |
+| `searched-member-hoards` | 248 | 2.5 |
+| `withhold-and-dawdle` | 5,174 | 2.9 |
+| `forged-void-and-stall` | 2,332 | 2.9 |
+| `searched-void-and-hoard` | 175,903 | 12.6 |
+
+The last five were the simulator's worst for liars who keep their seats. Here the liars were always orderers 0 to 9, executors 0 to 3 and members 31 to 44, and the first file's delay became withheld results.
+
+**At 250,000 overload still feeds itself.** These executors needed about 20 µs a transfer, and five of them lagged. Clients then took the ledger for troubled, and 85% of the transfers went in own lanes.
+An executor applied up to 270,000 a second, of which a quarter were copies. The first run had carried 238,000, but for a quarter of the time and on other machines, so the two do not show whether the code became worse.
