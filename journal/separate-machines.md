@@ -148,7 +148,7 @@ These are single runs of `250bfbf3` on fresh machines, all merged, with no viola
 | The drill without `replace`, with 0.1% loss | **None of 2,780,290 was late.** The median was 469 ms, and the longest wait 1.6 s |
 | Six attacks in 156 s, with 0.1% loss | 222,822 late in a million |
 | 250,000 a second for 120 s | **Only about 180,000 a second were saved** while the load lasted, and the longest wait was 128 s. The final balances were not read, so two checks were not made |
-| A power cut at 40,000, 70 s into the load | POWER |
+| A power cut at 40,000, 70 s into the load | Ten executors were ready 6 to 8 s after the start, and three only after 15 to 23. First saves came after 6 s, and the offered rate after 9. The rate then dipped, and stayed above it from 13 s |
 
 | Attack | Late | Longest wait, s |
 |---|---:|---:|
