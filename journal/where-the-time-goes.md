@@ -184,7 +184,7 @@ Each row is one run with only AVX2, after a warm-up of 30 or 45 s. Most are of t
 Cheaper messages and signatures hardly moved the late count by themselves. **It fell when members stayed with the shared dispersers.** Before that, a few slow seconds put every member in its own lane, and they stayed there even with a fifth of the machine idle.
 One trial merge failed to start at full size, twice. We had not kept its error, and it did not recur.
 
-## Now: against `d21de96e`
+## `6271d901` against `d21de96e`
 
 No run had a violation or an unanswered transfer. The runs of `0cf72f8c` were by turns with `d21de96e` on one machine. `6271d901` ran on another, where only the liars and the idle cores were by turns.
 A star marks a run from which the host withheld over 800 CPU seconds. It withheld at most 38 from the others.
@@ -215,12 +215,71 @@ The drill's late counts are of transfers within their members' reservations.
 | Half are ready after a kill, s: orderers; holders; executors | 13; 58; 52 | 9; 46; 18 |
 | Transfers in own lanes, millions | 3.8 | 1.6 |
 
-## What stands in the way
+### What stood in the way of `6271d901`
 
-All four targets are still missed.
+All four targets were still missed.
 
 - **Restarts still take 9 cores** for compiling and starting, and [no option of the JVM helps](executors-first.md#what-did-not-help). The median holds near 1 s for the first 36 s of them, and then rises to 8 s.
 - **The drill's bursts begin on the restarts' backlog.** The longest waits stay over 20 s until about the 180th second, while the median is near 1 s. We suspect the busiest member, but did not check.
 - **Under the liars, executors fetch what was not forwarded:** over 7,000 batches, summed over the executors, while holders send 67 MB/s of pieces in bulk. The late transfers come in one or two bouts of a few seconds.
 - **A busy host undoes the gain.** With a sixth of the processors' time withheld, nearly all transfers went in own lanes again.
 - **The idle cores are 7.5, against a floor of 2:** 2.9 for orderers, 2.2 for holders and 2.1 for executors, by the probe's count.
+
+## Ending the collapse
+
+Each row is one run with only AVX2, after a warm-up of 25 to 55 s. The burst was held for 20 to 40 s. Only the restarts have delay on their links. No run had an unanswered transfer or a violation.
+The rows of one commit ran on one machine. Most had the probe on, and those with a dagger async-profiler too.
+
+| Code | Run | Withheld, CPU s | Late in a million | Median; longest, s | In own lanes |
+|---|---|---:|---:|---|---:|
+| `429a09eb` | Burst† | 990 | 956,324 | 33; 71 | 83% |
+| | Restarts | 1,906 | 1,000,000 | 73; 121 | 88% |
+| `0cf72f8c`, on that machine | Burst | 101 | 478,998 | 1.9; 29 | 99% |
+| `10a02084` | Liars† | 692 | 872,278 | 8.3; 26 | 91% |
+| | Restarts | 651 | 1,000,000 | 30; 70 | 92% |
+| `191d9b86`: members stay with the dispersers, which send hints | Restarts | 340 | 961,378 | 12; 67 | 15% |
+| | Burst† | 12 | 0 | 0.48; 1.9 | 0% |
+| | Liars | 17 | 81,843 | 0.50; 4.5 | 0% |
+| `897562f7`: cheaper starts | Liars†, for 12 s of 35 | 14 | 164,682 | 0.49; 4.5 | 1% |
+| | Restarts | 1 | 2,132 | 0.97; 2.8 | 0% |
+| | Liars in every layer, at 5,000 | 1 | 69,214 | 0.60; 3.3 | 2% |
+| `2f5aa50c` | Liars, for 12 s of 35 | 518 | 918,631 | 6.3; 24 | 29% |
+| | Burst | 12 | 3,754 | 0.42; 2.9 | 1% |
+| `2367b4a3` | Burst | 18 | 0 | 0.56; 1.5 | 0% |
+| | Liars | 4 | 26,311 | 0.51; 3.0 | 1% |
+
+We had asked whether the code or the disk made the burst of `6271d901` worse than that of `0cf72f8c`. The host spoilt the pair, so **that is still not shown.** But `0cf72f8c` collapsed too, with a worst p99 of 29 s, so its 3.3 s was a good run and not the rule.
+
+**The collapse was in ordering, with 7 to 15% of the machine idle.** Once members were in their own lanes, a view cost an orderer's loop 43 ms, and the loop was queued six times as long as it ran. So there were 2.3 views a second, which kept the members in their own lanes.
+The busiest member fared worst, as we had suspected: its median rose to 30 s while the others' stayed at 2.3 s.
+
+**The restarts are near a cliff.** An executor is killed every 5.5 s, and nine of the 13 must answer. In the good run they were ready after 15 s. In runs where they needed over 20 s, the waits ran away.
+
+### Priorities did not help
+
+We guessed that the queued loops needed only priority, and set each thread's from outside. None of this was kept.
+
+| The restarts, with | Code | Withheld | Late in a million | Half of the executors ready, s |
+|---|---|---:|---:|---:|
+| All loops and disk threads first | `10a02084` | 1,605 | 679,059 | not recorded |
+| Compilers and executors' workers only when a core is idle (`SCHED_IDLE`) | `2943eb12` | 154 | 771,155 | 44 |
+| Those at nice 5 or 10, and loops at 0 | `2943eb12` | 4 | 477,404 | 29 |
+| Orderers' loops and clients before executors | `897562f7` | 3 | 594,508 | 29 |
+| The usual priorities, on that machine | `897562f7` | 1 | 2,132 | 15 |
+
+Priority for orderers cut their time-outs to 26, and cost far more at the executors. At 32,000 a second on `2943eb12`, five policies by turns all gave 3 to 5.6 blocks a second while the host was quiet, and that run never left its collapse.
+The benchmark's own process pauses for 30 to 400 ms, every 4 to 12 s. `-XX:MaxTenuringThreshold=1`, which the two runs of `2367b4a3` had, did not cure that.
+
+### Profiles
+
+These are milliseconds of CPU a second in one process. The first column is the burst on `191d9b86`, and the second 4/4/4 at 150,000 a second on `897562f7`.
+
+| | 40,000 at full size | 150,000 at 4/4/4 | The largest items, in each |
+|---|---:|---:|---|
+| Executor | 1,034 | 3,154 | Signatures 300 and 1,020; decoding and parsing 167 and 366; executing 165 and 630; the loop 203 and 453 |
+| Disperser | 276 | 1,382 | Signatures and claims 89 and 523; the loop 115 and 378 |
+| Orderer | 79 | | The loop 58 |
+| All clients | 3,348 | 8,226 | Signing and keys 1,615 and 4,559; loops 1,019 and 1,569; collecting 55 and 624 |
+
+That run of 4/4/4 carried about 140,000 a second for 18 s, and then fell behind. It saved 132,000 a second in all, with a worst p99 of 15.5 s, and 15% of the machine idle. The slowest syncs took up to 500 ms.
+An earlier one, on `10a02084` with 1,392 CPU seconds withheld, saved 91,000. **The target of 220,000 is missed,** and we had no machine with AVX-512 and made no run among 20 million accounts.
