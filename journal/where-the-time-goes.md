@@ -283,3 +283,38 @@ These are milliseconds of CPU a second in one process. The first column is the b
 
 That run of 4/4/4 carried about 140,000 a second for 18 s, and then fell behind. It saved 132,000 a second in all, with a worst p99 of 15.5 s, and 15% of the machine idle. The slowest syncs took up to 500 ms.
 An earlier one, on `10a02084` with 1,392 CPU seconds withheld, saved 91,000. **The target of 220,000 is missed,** and we had no machine with AVX-512 and made no run among 20 million accounts.
+
+## Now: `250bfbf3` against `d21de96e`
+
+These ran in this order on one machine with only AVX2, after the standard warm-up. No run had a violation or an unanswered transfer.
+Time ran out before the third run of `d21de96e` under the liars, and before its drill and burst. So **only two pairs ran by turns, and the host spoilt one.**
+
+| Code | Run | Withheld, CPU s | Late in a million | Over 5 s | Median; worst p99; longest, s | In own lanes |
+|---|---|---:|---:|---:|---|---:|
+| New | Six liars | 2,061 | 892,850 | 471,260 | 17; 41; 41 | 13% |
+| Old | Six liars | 1,776 | 1,000,000 | 523,799 | 19; 47; 47 | 99% |
+| New | The whole drill | 126 | 237,324 | 119,171 | 1.25; 20; 20 | 3% |
+| New | Six liars | 51 | 89,710 | 0 | 0.53; 3.8; 3.8 | 0% |
+| Old | Six liars | 33 | 341,421 | 43,028 | 1.5; 10.5; 11 | 86% |
+| New | The burst, for 50 s | 81 | 41,577 | 5,221 | 0.44; 5.4; 5.6 | 0% |
+| New | Six liars | 6 | 52,853 | 0 | 0.50; 3.2; 3.5 | 2% |
+
+| The drill's part | `restart` | `slow` | `site` | `wipe` | `replace` |
+|---|---:|---:|---:|---:|---:|
+| Late | 163,603 | 290,292 | 336,450 | 6,030 | 80,593 |
+| Longest, s | 5.5 | 18.8 | 17.9 | 4.5 | 4.0 |
+
+At 100 a second, one pair ran on another machine, after a warm-up of 20 s. `ed606dee` took 13.9 cores with a median of 154 ms, while 211 CPU seconds were withheld. `d21de96e` took 18.7 with 178 ms, and 40 withheld.
+`6271d901` had taken 8.7 on a quiet host. We suspect the host, but **have not shown that the idle cost did not rise.**
+
+Two results are worse than earlier commits' in the section above: the burst, and the liars, against 26,311 on `2367b4a3`. Those were single runs on other machines, and the burst there was shorter. We do not know whether the code is the cause.
+
+## What stands in the way
+
+All four targets are still missed.
+
+- **Views stop at a change of load.** When the liars begin, and at the burst's step, an orderer's view stood still for 0.5 to 1.5 s while execution kept up. Nearly all late transfers of the quiet runs that we followed by the second were in those few seconds. We did not find what the views wait for.
+- **The drill's bursts have most of its late transfers,** in `slow` and `site`. The ledger saved only 23,000 to 27,000 a second in the first 16 s. Member 0's median rose to 18 s, and the others' to 3.
+- **The restarts leave no slack.** The median is 1 to 1.5 s, with about four blocks a second, so a little noise makes many late. Compiling and starting still take nearly 8 cores.
+- **Flooders make executors fetch.** On `191d9b86` they made 62,000 bulk requests in 40 s, and holders sent 69 MB/s for them. Holders' loops take twice the cores that they take in the burst.
+- **A busy host still undoes the gain,** though members now stay with the dispersers.
