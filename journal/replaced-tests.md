@@ -1714,3 +1714,9 @@ That is stricter, but it still rests on luck. The workload should fetch rare kin
 - `RestartsWithoutExecutionTest.leadersThatHaveCountedLessThanTheirVotersCannotFailTwoViewsInARow` buries a member's batches under the longest possible queue, whose formula it repeats. That queue now includes the shared lanes' windows,
   so the test orders that much more first. Its assertions are the same. Without the change it failed only on its premise, that voters refuse the batch.
 - `SharedLanesTest` expects six lanes at 14,000 a second, and not four, because the advice changed. It has no fault.
+
+A second reader found the first as strict: it only adds to the queue that the test builds.
+
+## The gateway got more places
+
+`GatewaySharingTest` sends seven of the largest bulks, and not five, because each is now charged less memory. `scripts/gateway-crowd` opens 16,000 connections, and not 12,000, to stay above the new limit. Their assertions are the same, and a second reader agreed.

@@ -167,8 +167,11 @@ Checking its own signatures in its own lane was 18% of its processor time. Marks
 |---|---|---|---:|
 | Singles a second: 2,048 callers; 4,096 | not run | not run | 15,000 |
 | In bulks of 100: 256 callers; 512 | not run | not run | 60,000 |
-| Reads: 16 callers; 256 | not run | not run | 20,000 |
-| Reads' p99 during the bulks | not run | not run | 100 ms |
-| Issues; trades; holds | not run | not run | half of transfers of their weight |
-| TypeScript's `transfer` | not run | not run | 2,000 |
-| `pay` of 240,000 rows | not run | not run | 5 s |
+| Reads: 16 callers; 256 | not run | 7,975; 8,060 | 20,000 |
+| Reads' p99 during the bulks | not run | 120 ms | 100 ms |
+| Bulks of 100 beside those reads, from 256 callers | 36,464 | 41,951 | |
+| Issues; trades; holds | not run | 36,678; 21,986; 10,563 | half of transfers of their weight |
+| TypeScript's `transfer` | not run | 1,248 | 2,000 |
+| `pay` of 240,000 rows | not run | 13.5 s | 5 s |
+
+Those are one run of `2367b4a3` on 32 cores with AVX2. The first two rows' output was lost. With `--granary` the script then failed, because the old TypeScript package lacks `NO_STORE`.
