@@ -127,6 +127,21 @@ class CheckpointFilesTest {
         assertThat(node.monitor().metric("checkpoint_files.replayed_from")).isEqualTo(2);
     }
 
+    @Test
+    void aStartDoesNotWaitToHearAgainThatNobodyHasOne() {
+        layer.executors().forEach(executor -> executor.disk().files().setRoom(0));
+        aged.world.runUntil(() -> node.height() > PERIOD + 10);
+        layer.executors().forEach(executor -> executor.disk().files().setRoom(Long.MAX_VALUE));
+        layer.awaitReady();
+        aged.world.runFor(2000);
+        aged.world.links().drop(envelope -> envelope.message() instanceof ChunkRequest(long _, ChunkQuery.FilePart _));
+
+        node.restart();
+
+        aged.world.runUntil(node::isVerified);
+        assertThat(AgedLayer.listed(node, "checkpoints")).isEmpty();
+    }
+
     /** B2352. */
     @Test
     void oneThatEveryExecutorHasLostIsReportedAsLostAndStopsNothing() {
