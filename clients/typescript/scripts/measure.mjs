@@ -1,7 +1,10 @@
 // The part of scripts/measure-payers that times the built package. It prints a line of JSON for each run.
 import { readFile } from 'node:fs/promises';
-import { GranaryClient, NO_STORE, sign } from '../dist/index.js';
+import * as granary from '../dist/index.js';
 import { openDemo } from '../dist/node.js';
+
+// The package may be an older release's, and a named import that it lacks would stop the script.
+const { GranaryClient, NO_STORE, sign } = granary;
 
 const ACCOUNTS = 1000;
 const CALLERS = 768;
