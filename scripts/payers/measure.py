@@ -81,14 +81,14 @@ def measure_statement(network: Network, entries: int) -> None:
 
 
 def measure_commands(network: Network, most_rows: int) -> None:
-    for rows in (1, most_rows):
+    for rows in (1, most_rows // 50, most_rows):
         transfers = draw(random.Random(rows), network.accounts, rows)
         file = network.scratch / f"{rows}.csv"
         file.write_text("from,to,amount,asset,reference\n" + "".join(f"{payer},{payee},1,UNIT@0,\n" for payer, payee in transfers))
-        seconds, _ = network.timed("pay", file, "--run", file.stem)
+        stages = network.staged("pay", file, "--run", file.stem)
         for payer, payee in transfers:
             network.promised.add(payer, payee)
-        print(f"pay of {rows:,}: {seconds:.2f} s", flush=True)
+        print(f"pay of {rows:,}: {stages[-1]:.2f} s (checked {stages[0]:.1f}, first lot {stages[1]:.1f}, last {stages[-2]:.1f})", flush=True)
     waited, _ = network.timed("transfer", "--from", 1, "--to", 2, "--amount", 1)
     network.promised.add(1, 2)
     print(f"transfer: {waited:.2f} s")

@@ -118,6 +118,16 @@ class Network:
         line = [str(word) for word in (self.granary, *words, "--json", "--dir", self.folder)]
         return json.loads(subprocess.run(line, check=True, stdout=subprocess.PIPE).stdout)
 
+    def staged(self, *words: object) -> list[float]:
+        """Returns the seconds until each line of a command's progress, and last until its end."""
+        line = [str(word) for word in (self.granary, *words, "--json", "--dir", self.folder)]
+        began = time.monotonic()
+        with subprocess.Popen(line, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True) as process:
+            progress = [(time.monotonic() - began, text) for text in process.stderr or []]
+        if process.returncode:
+            sys.exit("".join(text for _, text in progress))
+        return [seconds for seconds, text in progress if text.startswith(("Run ", "["))] + [time.monotonic() - began]
+
     def timed(self, *words: object) -> tuple[float, Any]:
         began = time.monotonic()
         answer = self.command(*words)
