@@ -35,6 +35,7 @@
     <module>tools/member</module>
     <module>tools/localnet</module>
     <module>tools/terminal</module>
+    <module>tools/migrate</module>
     <module>testing/simulator</module>
     <module>testing/testbed</module>
     <module>tools/cli</module>
@@ -141,6 +142,11 @@
       <dependency>
         <groupId>org.granary</groupId>
         <artifactId>terminal</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.granary</groupId>
+        <artifactId>migrate</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

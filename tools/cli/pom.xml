@@ -28,6 +28,10 @@
     </dependency>
     <dependency>
       <groupId>org.granary</groupId>
+      <artifactId>migrate</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.granary</groupId>
       <artifactId>testbed</artifactId>
       <scope>test</scope>
     </dependency>

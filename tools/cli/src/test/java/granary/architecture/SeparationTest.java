@@ -10,6 +10,7 @@ import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import granary.client.paidbefore.OldIds;
 import granary.member.node.ClassPath;
 import granary.protocol.port.DiskDamagedException;
 import org.junit.jupiter.api.Test;
@@ -51,7 +52,7 @@ class SeparationTest {
                 .that()
                 .resideInAPackage("granary.client..")
                 .and()
-                .resideOutsideOfPackages("granary.client.keys", "granary.client.upgrade")
+                .resideOutsideOfPackages("granary.client.keys", "granary.client.paidbefore")
                 .should()
                 .transitivelyDependOnClassesThat()
                 .resideInAnyPackage(
@@ -84,6 +85,29 @@ class SeparationTest {
                 .dependOnClassesThat()
                 .resideInAPackage("granary.testbed..")
                 .because("the liars live there, and a release is built without it")
+                .check(Codebase.CLASSES);
+    }
+
+    @Test
+    void onlyTheCommandsImportTheMigrations() {
+        noClasses()
+                .that()
+                .resideOutsideOfPackages("granary.migrate", "granary.cli..")
+                .should()
+                .dependOnClassesThat()
+                .resideInAPackage("granary.migrate")
+                .because("no node, client or gateway reads what an old release's payers stored")
+                .check(Codebase.CLASSES);
+    }
+
+    @Test
+    void payersKnowOldIdsOnlyThroughTheLookup() {
+        noClasses()
+                .that()
+                .resideOutsideOfPackages("granary.migrate", OldIds.class.getPackageName())
+                .should()
+                .dependOnClassesThat(equivalentTo(OldIds.class))
+                .because("the upgrade and the payers must derive the same keys from them")
                 .check(Codebase.CLASSES);
     }
 

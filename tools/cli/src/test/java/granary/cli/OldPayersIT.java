@@ -7,7 +7,7 @@ import granary.cli.folder.ClientSession;
 import granary.cli.folder.LedgerAccess;
 import granary.client.keys.KeyAnswer;
 import granary.client.keys.KeyedPayer;
-import granary.client.upgrade.OldJournal;
+import granary.migrate.OldJournal;
 import granary.protocol.transaction.TransactionBody;
 import granary.testkit.Slow;
 import java.nio.file.Path;

@@ -123,7 +123,7 @@ public record FileEnquiry(FileLog log, IbanTable ibans, Mandate mandate, Supplie
     private Guards guards(KeyView view, long debtor, String endToEndId) {
         List<PaymentKey> oldKeys = log.forgotten().stream()
                 .flatMap(old -> ibans.ibansOf(debtor).stream()
-                        .flatMap(iban -> old.byName(AccountName.iban(iban), endToEndId).stream()))
+                        .flatMap(iban -> old.byName(AccountName.iban(iban).inOldIds(), endToEndId).stream()))
                 .toList();
         return Guards.in(view, log.names().guards(debtor, endToEndId, ibans), oldKeys);
     }

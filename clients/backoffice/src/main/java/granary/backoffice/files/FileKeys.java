@@ -14,9 +14,9 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /** Names the keys and fingerprints of bank files. A change to any of them would pay old files again. */
-record FileKeys(PaymentSecret secret) {
+public record FileKeys(PaymentSecret secret) {
     /** How a payment compares with the one that has used its end-to-end id. Notes store the ordinal. */
-    enum Likeness {
+    public enum Likeness {
         SAME,
         /** The text or the date differs, or an account or the amount cannot be made out any more. */
         UNCLEAR,
@@ -24,7 +24,7 @@ record FileKeys(PaymentSecret secret) {
     }
 
     /** Returns the key that one file takes from all others with its message id. */
-    PaymentKey message(String messageId) {
+    public PaymentKey message(String messageId) {
         return secret.key("message", messageId);
     }
 
@@ -33,12 +33,12 @@ record FileKeys(PaymentSecret secret) {
     }
 
     /** The two kinds of digest are kept apart, since one file's old digest can equal another file's new one. */
-    Fingerprint oldContent(Hash oldDigest) {
+    public Fingerprint oldContent(Hash oldDigest) {
         return secret.fingerprint("old file", oldDigest);
     }
 
     /** Returns the key under which a file with this content is opened or rejected whole. */
-    PaymentKey file(String messageId, Fingerprint content) {
+    public PaymentKey file(String messageId, Fingerprint content) {
         return secret.key("file", out -> out.text(messageId).put(content));
     }
 
@@ -52,7 +52,7 @@ record FileKeys(PaymentSecret secret) {
         return secret.key("file order", out -> out.put(file).put(meaning));
     }
 
-    PaymentKey item(PaymentKey file, int position) {
+    public PaymentKey item(PaymentKey file, int position) {
         return secret.item(file, position);
     }
 
@@ -60,15 +60,15 @@ record FileKeys(PaymentSecret secret) {
      * Returns where an import notes that an old journal did not pay an item. It is apart from the item's own key, since
      * another folder that is imported later may have paid that.
      */
-    PaymentKey unpaidItem(PaymentKey file, int position) {
+    public PaymentKey unpaidItem(PaymentKey file, int position) {
         return secret.key("unpaid item", out -> out.put(file).i32(position));
     }
 
-    PaymentKey byNumber(long debtor, String endToEndId) {
+    public PaymentKey byNumber(long debtor, String endToEndId) {
         return secret.key("payment", out -> out.i64(debtor).text(endToEndId));
     }
 
-    PaymentKey byIban(String iban, String endToEndId) {
+    public PaymentKey byIban(String iban, String endToEndId) {
         return secret.key("payment by IBAN", out -> out.text(iban).text(endToEndId));
     }
 
@@ -102,7 +102,7 @@ record FileKeys(PaymentSecret secret) {
     }
 
     /** Version 0.2 kept no date, and of the text only what the ledger has. */
-    Fingerprint oldPayment(Transfer transfer, String ledgerReference) {
+    public Fingerprint oldPayment(Transfer transfer, String ledgerReference) {
         return new Fingerprint(half("transfer", transfer), reference(ledgerReference));
     }
 

@@ -3,7 +3,7 @@ package granary.backoffice.files;
 import granary.client.keys.Claimant;
 import granary.client.keys.KeyView;
 import granary.client.keys.PaymentKeys;
-import granary.client.keys.PaymentSecret;
+import granary.client.paidbefore.ForgottenKeys;
 import granary.protocol.keys.PaymentKey;
 import granary.protocol.keys.log.KeyUse;
 import java.time.Duration;
@@ -22,9 +22,8 @@ public final class FileLog {
     public FileLog(PaymentKeys keys) {
         this.keys = keys;
         Claimant claimant = keys.claimant();
-        PaymentSecret secret = claimant.secret();
-        names = new FileKeys(secret);
-        forgotten = ForgottenKeys.of(claimant, secret);
+        names = new FileKeys(claimant.secret());
+        forgotten = ForgottenKeys.of(claimant);
     }
 
     /** Whether no file has used the message id, and nobody has cancelled it. */

@@ -16,7 +16,7 @@ import java.util.List;
 import java.util.Optional;
 
 /** What the use of a key in the log of files means. Every member can read a note, so it has none of a file's texts. */
-sealed interface FileRecord {
+public sealed interface FileRecord {
     /**
      * A file has taken its message id.
      *
@@ -25,7 +25,7 @@ sealed interface FileRecord {
     record Opened(int count, List<Long> debtors) implements FileRecord {
         private static final int MAX_DEBTORS = 11;
 
-        static Opened of(int count, List<Long> debtors) {
+        public static Opened of(int count, List<Long> debtors) {
             List<Long> distinct = debtors.stream().distinct().toList();
             return new Opened(count, distinct.size() <= MAX_DEBTORS ? distinct : List.of());
         }
@@ -61,7 +61,7 @@ sealed interface FileRecord {
             argument = argument.substring(0, Math.min(argument.length(), MAX_ARGUMENT_CHARS));
         }
 
-        Declined(Reason reason) {
+        public Declined(Reason reason) {
             this(reason, "");
         }
     }

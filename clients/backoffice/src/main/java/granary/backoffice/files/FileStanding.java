@@ -6,6 +6,7 @@ import granary.backoffice.iso20022.PaymentInitiation;
 import granary.backoffice.iso20022.Rejection;
 import granary.backoffice.iso20022.Rejection.Reason;
 import granary.client.keys.KeyView;
+import granary.client.paidbefore.ForgottenKeys;
 import granary.protocol.keys.PaymentKey;
 import granary.protocol.keys.log.KeyUse;
 import granary.protocol.transaction.TransactionKey;

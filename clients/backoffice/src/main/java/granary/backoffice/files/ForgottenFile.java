@@ -13,6 +13,7 @@ import granary.backoffice.iso20022.CreditTransfer;
 import granary.backoffice.iso20022.PaymentInitiation;
 import granary.backoffice.iso20022.Rejection.Reason;
 import granary.client.keys.KeyView;
+import granary.client.paidbefore.ForgottenKeys;
 import granary.protocol.keys.Fingerprint;
 import granary.protocol.keys.log.KeyUse;
 import granary.protocol.transaction.TransactionKey;
@@ -38,7 +39,9 @@ record ForgottenFile(FileKeys names, Map<CreditTransfer, KeyUse> found) {
         for (CreditTransfer asked : file.transfers()) {
             Stream.of(true, false)
                     .flatMap(settled ->
-                            keys.items(file.messageId(), asked.debtor(), asked.endToEndId(), settled).stream())
+                            keys
+                                    .items(file.messageId(), asked.debtor().inOldIds(), asked.endToEndId(), settled)
+                                    .stream())
                     .flatMap(key -> view.find(key).stream())
                     .filter(use -> FileRecord.of(use) instanceof Ran ran
                             && keys.fits(ran.transaction(), asked.endToEndId())

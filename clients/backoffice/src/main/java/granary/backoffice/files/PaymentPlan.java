@@ -252,7 +252,7 @@ final class PaymentPlan {
                 keys,
                 payer.log()
                         .forgotten()
-                        .map(old -> old.byName(asked.debtor(), asked.endToEndId()))
+                        .map(old -> old.byName(asked.debtor().inOldIds(), asked.endToEndId()))
                         .orElse(List.of()));
         if (guards.taken().isPresent()) {
             KeyUse taken = guards.taken().get();

@@ -34,6 +34,11 @@ public record AccountName(Scheme scheme, String id) implements Encodable {
         return scheme == Scheme.IBAN ? this : new AccountName(Scheme.LEDGER, id);
     }
 
+    /** Returns a debtor's name as the ids of release 0.2 had it. */
+    public String inOldIds() {
+        return withoutScheme().scheme + "/" + id;
+    }
+
     /** Writes two spellings of one name alike. */
     @Override
     public void write(LayoutWriter out) {

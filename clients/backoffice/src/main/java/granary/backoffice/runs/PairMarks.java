@@ -17,14 +17,14 @@ import java.util.Set;
  *
  * @param oldRun the key under which an import may have marked pairs for the same run
  */
-record PairMarks(RunLog log, RunKeys names, PaymentKey run, PaymentKey oldRun) {
+public record PairMarks(RunLog log, RunKeys names, PaymentKey run, PaymentKey oldRun) {
     /** Takes the pairs that are free, and leaves no trace on the others. */
     void takeFree(List<Payment> payments) {
         log.mark(pairsOf(payments).stream(), owner());
     }
 
     /** Takes the pairs that are free, and marks the others as shared. */
-    void takeOrShare(List<Payment> payments) {
+    public void takeOrShare(List<Payment> payments) {
         List<PaymentKey> pairs = pairsOf(payments);
         log.mark(pairs.stream(), owner());
         KeyView view = log.view();

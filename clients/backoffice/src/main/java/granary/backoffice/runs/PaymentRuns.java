@@ -5,7 +5,7 @@ import granary.client.keys.KeyView;
 import granary.client.keys.KeyedNote;
 import granary.client.keys.Note;
 import granary.client.keys.PaymentKeys;
-import granary.client.upgrade.OldIds;
+import granary.client.paidbefore.OldRunKeys;
 import granary.protocol.codec.Bytes;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.transaction.Transaction;
@@ -27,7 +27,7 @@ public final class PaymentRuns {
 
     private final RunLog log;
     private final RunKeys names;
-    private final OldIds oldIds;
+    private final OldRunKeys oldKeys;
 
     /**
      * @param keys of the member's log of runs
@@ -37,18 +37,18 @@ public final class PaymentRuns {
         Claimant claimant = keys.claimant();
         log = new RunLog(keys, timeout);
         names = new RunKeys(claimant.secret());
-        oldIds = OldIds.ofMember(claimant.secret(), OldRuns.ID_KIND);
+        oldKeys = OldRunKeys.of(claimant.secret());
     }
 
-    private PaymentRuns(RunLog log, RunKeys names, OldIds oldIds) {
+    private PaymentRuns(RunLog log, RunKeys names, OldRunKeys oldKeys) {
         this.log = log;
         this.names = names;
-        this.oldIds = oldIds;
+        this.oldKeys = oldKeys;
     }
 
     /** Returns the same runs with another timeout, without asking the member's key for its secrets again. */
     public PaymentRuns within(Duration timeout) {
-        return new PaymentRuns(new RunLog(log.keys(), timeout), names, oldIds);
+        return new PaymentRuns(new RunLog(log.keys(), timeout), names, oldKeys);
     }
 
     public static String requireName(String name) {
@@ -111,7 +111,7 @@ public final class PaymentRuns {
     }
 
     private RunOutline outline(String name, KeyView view) {
-        return RunOutline.read(names.run(name), names.oldRun(OldRuns.fingerprintOf(name, oldIds)), names, view);
+        return RunOutline.read(names.run(name), oldKeys.run(name), names, oldKeys, view);
     }
 
     RunLog log() {
@@ -126,7 +126,7 @@ public final class PaymentRuns {
     private String nameOf(RunRows rows) {
         KeyView view = log.view();
         String own = "rows-%.20s".formatted(rows.digest());
-        return view.find(names.oldName(rows.digest())).flatMap(Note::in).orElse(null) instanceof Note.Other(Bytes name)
+        return view.find(oldKeys.name(rows.digest())).flatMap(Note::in).orElse(null) instanceof Note.Other(Bytes name)
                         && !outline(own, view).exists()
                 ? new String(name.array(), StandardCharsets.UTF_8)
                 : own;

@@ -45,7 +45,7 @@ public record RowOutcome(
     }
 
     /** Returns the note that stands for a transaction of release 0.2, which had no claim. */
-    Note asNote() {
+    public Note asNote() {
         var out = new LayoutWriter().put(transaction).raw(detailOf(transfer).array());
         return new Note.Other(
                 Bytes.wrap(out.u8(outcome.code()).i64(height).i32(position).toArray()));

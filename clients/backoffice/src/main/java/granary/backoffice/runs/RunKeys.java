@@ -6,7 +6,7 @@ import granary.protocol.keys.PaymentKey;
 import java.util.List;
 
 /** Every key and fingerprint that runs write to the log. A change to any of them would pay old runs again. */
-record RunKeys(PaymentSecret secret) {
+public record RunKeys(PaymentSecret secret) {
     PaymentKey run(String name) {
         return secret.key("run", name);
     }
@@ -15,11 +15,11 @@ record RunKeys(PaymentSecret secret) {
         return secret.key("run version", out -> out.put(run).i32(number));
     }
 
-    PaymentKey item(PaymentKey version, int position) {
+    public PaymentKey item(PaymentKey version, int position) {
         return secret.item(version, position);
     }
 
-    Fingerprint row(Payment payment) {
+    public Fingerprint row(Payment payment) {
         return secret.fingerprint("run row", payment);
     }
 
@@ -35,20 +35,5 @@ record RunKeys(PaymentSecret secret) {
     /** The first other run that is to pay a pair uses this key. */
     PaymentKey shared(PaymentKey pair) {
         return secret.key("run shared pair", pair);
-    }
-
-    /** Release 0.2 knew a run by a short fingerprint of its name, which is all that a restored journal may have of it. */
-    PaymentKey oldRun(long shortFingerprint) {
-        return secret.key("old run", out -> out.i64(shortFingerprint));
-    }
-
-    /** Several journals may each have a part of one old run. */
-    PaymentKey oldPart(PaymentKey oldRun, int number) {
-        return secret.key("old run part", out -> out.put(oldRun).i32(number));
-    }
-
-    /** The note under this key has the name that release 0.2 made up for a file of these rows. */
-    PaymentKey oldName(Fingerprint file) {
-        return secret.key("old run name", file);
     }
 }

@@ -118,7 +118,7 @@ public record RunLog(PaymentKeys keys, Duration timeout) {
         });
     }
 
-    KeyUse write(KeyedNote note) {
+    public KeyUse write(KeyedNote note) {
         return Objects.requireNonNull(write(List.of(note), _ -> {}).get(note.key()));
     }
 

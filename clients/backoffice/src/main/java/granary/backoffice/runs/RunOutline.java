@@ -2,6 +2,7 @@ package granary.backoffice.runs;
 
 import granary.client.keys.KeyView;
 import granary.client.keys.Note;
+import granary.client.paidbefore.OldRunKeys;
 import granary.protocol.keys.PaymentKey;
 import granary.protocol.keys.log.KeyUse;
 import java.util.ArrayList;
@@ -20,22 +21,22 @@ import java.util.stream.Stream;
  */
 record RunOutline(
         RunKeys names,
+        OldRunKeys oldKeys,
         PaymentKey id,
         PaymentKey oldRun,
         List<Integer> oldParts,
         List<RunVersion.Opening> openings,
         boolean cancelled) {
-    static RunOutline read(PaymentKey named, PaymentKey oldRun, RunKeys names, KeyView view) {
+    static RunOutline read(PaymentKey named, PaymentKey oldRun, RunKeys names, OldRunKeys oldKeys, KeyView view) {
         var oldParts = new ArrayList<Integer>();
-        while (view.find(names.oldPart(oldRun, oldParts.size()))
+        while (view.find(oldKeys.part(oldRun, oldParts.size()))
                         .flatMap(Note::in)
                         .orElse(null)
                 instanceof Note.Opened(int count)) {
             oldParts.add(count);
         }
         // An old run of which something ran may have had two names, and goes on as one run under either. A late import
-        // can
-        // come between two processes that open the run, so the keys that were opened first stand.
+        // can come between two processes that open the run, so the keys that were opened first stand.
         boolean ranBefore = oldParts.stream().anyMatch(count -> count > 0);
         PaymentKey id = Stream.of(named, oldRun)
                 .flatMap(run -> view.exact().find(names.version(run, 0)).map(use -> Map.entry(run, use)).stream())
@@ -49,7 +50,7 @@ record RunOutline(
             openings.add(next.flatMap(RunVersion.Opening::in).orElseThrow());
             next = view.find(names.version(id, openings.size()));
         }
-        return new RunOutline(names, id, oldRun, oldParts, openings, next.isPresent());
+        return new RunOutline(names, oldKeys, id, oldRun, oldParts, openings, next.isPresent());
     }
 
     boolean exists() {
@@ -72,7 +73,7 @@ record RunOutline(
     Stream<RowOutcome> oldOutcomes(KeyView view) {
         return IntStream.range(0, oldParts.size())
                 .boxed()
-                .flatMap(part -> itemsOf(names.oldPart(oldRun, part), oldParts.get(part)))
+                .flatMap(part -> itemsOf(oldKeys.part(oldRun, part), oldParts.get(part)))
                 .flatMap(item -> view.find(item).flatMap(RowOutcome::in).stream());
     }
 

@@ -13,7 +13,7 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 
 /** The rows of one file, which are matched one to one with a run's outcomes. A row is named by its index in the file. */
-final class RunRows {
+public final class RunRows {
     private static final Comparator<Fingerprint> ORDER =
             Comparator.comparingLong(Fingerprint::high).thenComparingLong(Fingerprint::low);
 
@@ -30,7 +30,7 @@ final class RunRows {
      */
     record Match(List<Optional<RowOutcome>> outcomes, List<Integer> owed, List<RowOutcome> strays) {}
 
-    RunRows(RunKeys names, List<Payment> payments) {
+    public RunRows(RunKeys names, List<Payment> payments) {
         this.names = names;
         this.payments = payments;
         fingerprints = payments.parallelStream().map(names::row).toList();
@@ -54,7 +54,7 @@ final class RunRows {
         return fingerprints.get(row);
     }
 
-    Fingerprint digest() {
+    public Fingerprint digest() {
         return digest;
     }
 

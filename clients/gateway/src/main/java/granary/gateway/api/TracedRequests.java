@@ -1,15 +1,16 @@
 package granary.gateway.api;
 
+import granary.client.keys.KeyAnswer;
 import granary.client.keys.KeyedNote;
 import granary.client.keys.Note;
-import granary.client.upgrade.LogImport;
+import granary.client.paidbefore.OldRequests;
 import granary.gateway.http.ApiCall;
 import granary.gateway.http.ErrorMapper;
 import granary.gateway.http.Problem;
 import granary.gateway.http.ProblemException;
 import granary.gateway.keys.BulkOpening;
 import granary.gateway.keys.KeyOutcome;
-import granary.gateway.keys.OldRequests;
+import granary.gateway.keys.RequestKeys;
 import granary.gateway.keys.RequestState;
 import granary.protocol.keys.Fingerprint;
 import granary.protocol.transaction.Transaction;
@@ -59,7 +60,8 @@ record TracedRequests(GatewayServices services, ApiCall call, PaymentRequest req
     private RequestState record(OldRequests.Trace trace) {
         List<Note.Earlier> ran = trace.transactions();
         ran.forEach(each -> call.grant().requireAccount(each.transaction().origin()));
-        List<KeyedNote> notes = services.requestKeys().old().orElseThrow().notes(trace.spelling(), fingerprint, ran);
+        RequestKeys keys = services.requestKeys();
+        List<KeyedNote> notes = keys.names().notesOfOld(keys.old().orElseThrow(), trace.spelling(), fingerprint, ran);
         write(notes.subList(0, notes.size() - 1));
         write(List.of(notes.getLast()));
         List<KeyOutcome> outcomes = ran.stream().map(KeyOutcome::of).toList();
@@ -86,6 +88,6 @@ record TracedRequests(GatewayServices services, ApiCall call, PaymentRequest req
 
     private void write(List<KeyedNote> notes) {
         call.beginSending();
-        var _ = LogImport.requireUsed(services.requestKeys().log().write(notes, call::timeLeft));
+        var _ = KeyAnswer.requireUsed(services.requestKeys().log().write(notes, call::timeLeft));
     }
 }

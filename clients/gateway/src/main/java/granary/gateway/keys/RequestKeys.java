@@ -6,8 +6,7 @@ import granary.client.keys.KeyedNote;
 import granary.client.keys.Note;
 import granary.client.keys.PaymentKeys;
 import granary.client.keys.PaymentSecret;
-import granary.client.upgrade.LogImport;
-import granary.client.upgrade.OldIds;
+import granary.client.paidbefore.OldRequests;
 import granary.gateway.http.IdempotencyKey;
 import granary.protocol.keys.PaymentKey;
 import granary.protocol.keys.log.KeyUse;
@@ -37,9 +36,7 @@ public final class RequestKeys {
     public RequestKeys(PaymentKeys log, PaymentSecret secret) {
         this.log = log;
         names = new RequestNames(secret);
-        old = Optional.of(log.claimant())
-                .filter(claimant -> claimant.predatesPaymentKeys())
-                .map(claimant -> new OldRequests(names, OldIds.ofMember(claimant.secret(), OldRequests.ID_KIND)));
+        old = OldRequests.of(log.claimant());
     }
 
     public PaymentKeys log() {
@@ -104,7 +101,7 @@ public final class RequestKeys {
         });
         return new RequestState.Bulk(
                 bulk.get(),
-                LogImport.requireUsed(answers).stream().map(KeyOutcome::of).toList());
+                KeyAnswer.requireUsed(answers).stream().map(KeyOutcome::of).toList());
     }
 
     public List<PaymentKey> itemsOf(KeyUse opening, BulkOpening bulk) {
@@ -133,24 +130,14 @@ public final class RequestKeys {
                         .findFirst()
                         .map(trace -> new RequestState.Traced(Optional.of(trace.first()))))
                 .or(() -> known)
-                .orElseGet(() -> namesAnOldId(view, key)
+                .orElseGet(() -> old.isPresent() && old.get().namesAnOldId(view, key.oldSpellings())
                         ? new RequestState.Traced(Optional.empty())
                         : new RequestState.Unused(view.height()));
     }
 
-    /** Release 0.2 let a caller choose its id, if the key named it. Such a request left no trace of its key. */
-    private boolean namesAnOldId(KeyView view, IdempotencyKey key) {
-        return old.isPresent()
-                && key.oldSpellings().stream()
-                        .flatMap(spelling -> OldRequests.idTimeIn(spelling).stream())
-                        .anyMatch(millis -> view.find(PaymentKeys.UPGRADED)
-                                .filter(upgraded -> millis < upgraded.timeMillis())
-                                .isPresent());
-    }
-
     private KeyUse cancelChain(KeyChain chain, KeyView view, Supplier<Duration> timeLeft, Canceller canceller) {
         for (int index = chain.endIn(view).index(); ; index++) {
-            KeyUse use = LogImport.requireUsed(cancelEach(List.of(chain.link(index)), timeLeft, canceller::signed))
+            KeyUse use = KeyAnswer.requireUsed(cancelEach(List.of(chain.link(index)), timeLeft, canceller::signed))
                     .getFirst();
             if (!KeyChain.passesOn(use)) {
                 return use;

@@ -1,12 +1,15 @@
 package granary.gateway.keys;
 
+import granary.client.keys.KeyedNote;
+import granary.client.keys.Note;
 import granary.client.keys.PaymentSecret;
+import granary.client.paidbefore.OldRequests;
 import granary.protocol.crypto.Hash;
 import granary.protocol.keys.Fingerprint;
 import granary.protocol.keys.PaymentKey;
-import granary.protocol.transaction.TransactionKey;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Derives every key of the log of requests. A change to any of them would pay old requests again. */
 public record RequestNames(PaymentSecret secret) {
@@ -37,18 +40,20 @@ public record RequestNames(PaymentSecret secret) {
         return secret.key("request", out -> out.text(name).i32(index));
     }
 
-    /** One journal may have a request that expired or was refused, and another the same request as paid. */
-    PaymentKey old(String spelling, boolean paid) {
-        return secret.key(paid ? "old request" : "unpaid old request", spelling);
-    }
-
-    /** Names the first transaction of each old request whose ids had this short fingerprint. */
-    PaymentKey trace(long shortFingerprint, int index) {
-        return secret.key("old trace", out -> out.i64(shortFingerprint).i32(index));
-    }
-
-    /** Names the further transactions of such a request, from 1. */
-    PaymentKey traceItem(TransactionKey first, int index) {
-        return secret.key("old trace's item", out -> out.put(first).i32(index));
+    /** Returns the notes that record an old request. The last is the request's own, and any before it are a bulk's items. */
+    public List<KeyedNote> notesOfOld(
+            OldRequests old, String spelling, Fingerprint fingerprint, List<Note.Earlier> transactions) {
+        PaymentKey key = old.request(spelling, OldRequests.hasPaid(transactions));
+        if (transactions.size() == 1) {
+            return List.of(new KeyedNote(key, fingerprint, transactions.getFirst()));
+        }
+        List<PaymentKey> items = items(key, fingerprint, transactions.size());
+        return Stream.concat(
+                        IntStream.range(0, items.size())
+                                .mapToObj(
+                                        place -> new KeyedNote(items.get(place), fingerprint, transactions.get(place))),
+                        Stream.of(
+                                new KeyedNote(key, fingerprint, new BulkOpening(items.size(), List.of(), true).note())))
+                .toList();
     }
 }

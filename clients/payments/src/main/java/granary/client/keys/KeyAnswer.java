@@ -1,9 +1,12 @@
 package granary.client.keys;
 
 import granary.client.answer.Answer;
+import granary.client.trade.TradeException;
 import granary.protocol.keys.log.KeyUse;
 import granary.protocol.state.Outcome;
 import granary.protocol.transaction.Transaction;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 
 /** What became of a payment key. */
@@ -33,4 +36,16 @@ public sealed interface KeyAnswer {
     record Unknown(Optional<Transaction> attempt) implements KeyAnswer {}
 
     record Own(Transaction transaction, Answer.Saved answer) {}
+
+    /** Returns the uses of keys for which notes were written. Throws a {@link TradeException} if one is unknown. */
+    static List<KeyUse> requireUsed(List<KeyAnswer> answers) {
+        var uses = new ArrayList<KeyUse>();
+        for (KeyAnswer answer : answers) {
+            if (!(answer instanceof Used used)) {
+                throw new TradeException(TradeException.Reason.UNANSWERED, "the ledger saved no note in time");
+            }
+            uses.add(used.use());
+        }
+        return uses;
+    }
 }

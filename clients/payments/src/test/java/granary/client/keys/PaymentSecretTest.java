@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import granary.client.SampleGenesis;
-import granary.client.upgrade.OldIds;
+import granary.client.paidbefore.OldIds;
 import granary.protocol.keys.KeyLog;
 import granary.runtime.SetupException;
 import java.io.IOException;

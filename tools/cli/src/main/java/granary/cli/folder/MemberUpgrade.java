@@ -1,8 +1,8 @@
 package granary.cli.folder;
 
-import granary.client.upgrade.OldPayer;
-import granary.client.upgrade.Upgrade;
 import granary.gateway.watch.TransactionArchive;
+import granary.migrate.OldPayer;
+import granary.migrate.Upgrade;
 import granary.protocol.genesis.Timing;
 import granary.protocol.keys.KeyLog;
 import granary.runtime.ClientRuntime;

@@ -1,18 +1,18 @@
 package granary.cli.operate;
 
-import granary.backoffice.files.OldFilePayer;
 import granary.backoffice.iso20022.IbanTable;
-import granary.backoffice.runs.OldRuns;
 import granary.cli.folder.ClientSession;
 import granary.cli.folder.LedgerAccess;
 import granary.cli.folder.MemberUpgrade;
-import granary.cli.settle.OldImports;
 import granary.cli.terminal.BaseCommand;
 import granary.cli.terminal.ExitCode;
-import granary.client.upgrade.OldPayer;
-import granary.client.upgrade.Upgrade;
 import granary.gateway.GatewayConfig;
-import granary.gateway.keys.OldGateway;
+import granary.migrate.OldFilePayer;
+import granary.migrate.OldGateway;
+import granary.migrate.OldImports;
+import granary.migrate.OldPayer;
+import granary.migrate.OldRuns;
+import granary.migrate.Upgrade;
 import granary.protocol.genesis.Timing;
 import granary.runtime.ClientRuntime;
 import java.nio.file.Path;

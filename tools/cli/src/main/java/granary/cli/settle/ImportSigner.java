@@ -6,6 +6,7 @@ import granary.client.keys.Note;
 import granary.client.sign.SharedSigning;
 import granary.client.sign.Wallet;
 import granary.client.trade.ProofBundle;
+import granary.member.accounts.ImportKeys;
 import granary.member.accounts.ImportRow;
 import granary.protocol.codec.Bytes;
 import granary.protocol.crypto.PublicKey;

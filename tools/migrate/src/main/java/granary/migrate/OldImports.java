@@ -1,12 +1,8 @@
-package granary.cli.settle;
+package granary.migrate;
 
 import granary.backoffice.runs.RunLog;
 import granary.client.keys.KeyedNote;
-import granary.client.upgrade.LogImport;
-import granary.client.upgrade.OldJournal;
-import granary.client.upgrade.OldOutcome;
-import granary.client.upgrade.OldPayer;
-import granary.client.upgrade.OldTrace;
+import granary.member.accounts.ImportKeys;
 import granary.member.accounts.ImportRow;
 import granary.protocol.keys.KeyLog;
 import granary.protocol.transaction.Transaction;

@@ -1,4 +1,4 @@
-package granary.client.upgrade;
+package granary.client.paidbefore;
 
 import granary.client.keys.PaymentSecret;
 import granary.protocol.crypto.Hash;
@@ -39,7 +39,7 @@ public record OldIds(Hash salt) {
     }
 
     /** This is also true of one in 4,096 other ids, whose fingerprints are then random. */
-    boolean mayHaveMade(TransactionKey key) {
+    public boolean mayHaveMade(TransactionKey key) {
         return key.id()
                 .equals(withCheck(key.origin(), key.id().timeMillis(), key.id().low()));
     }

@@ -1,9 +1,7 @@
-package granary.backoffice.files;
+package granary.client.paidbefore;
 
-import granary.backoffice.iso20022.AccountName;
 import granary.client.keys.Claimant;
 import granary.client.keys.PaymentSecret;
-import granary.client.upgrade.OldIds;
 import granary.protocol.keys.PaymentKey;
 import granary.protocol.transaction.TransactionKey;
 import java.util.List;
@@ -12,10 +10,11 @@ import java.util.Optional;
 /**
  * Names the keys of what version 0.2 paid and no journal has. Only its ids tell of that. Each has a 32-bit mark of its
  * message id, a 28-bit tag of its end-to-end id under the name that the file gave the debtor, and 12 bits that check the
- * end-to-end id under the debtor's number. An import derives these keys from ids, and a payer from a file.
+ * end-to-end id under the debtor's number. An import derives these keys from ids, and a payer from a file. A
+ * debtor is named as {@code IBAN/ID} or {@code LEDGER/ID}.
  */
-record ForgottenKeys(PaymentSecret secret, OldIds ids) {
-    static final String ID_KIND = "files";
+public record ForgottenKeys(PaymentSecret secret, OldIds ids) {
+    public static final String ID_KIND = "files";
 
     private static final int PAYMENT_BITS = 40;
     private static final int CHECK_BITS = 12;
@@ -29,50 +28,50 @@ record ForgottenKeys(PaymentSecret secret, OldIds ids) {
     }
 
     /** Returns nothing for a ledger that has always had payment keys. */
-    static Optional<ForgottenKeys> of(Claimant claimant, PaymentSecret secret) {
+    public static Optional<ForgottenKeys> of(Claimant claimant) {
         return claimant.predatesPaymentKeys()
-                ? Optional.of(new ForgottenKeys(secret, OldIds.ofMember(claimant.secret(), ID_KIND)))
+                ? Optional.of(new ForgottenKeys(claimant.secret(), OldIds.ofMember(claimant.secret(), ID_KIND)))
                 : Optional.empty();
     }
 
-    PaymentKey message(String messageId) {
+    public PaymentKey message(String messageId) {
         return message(markOf(messageId));
     }
 
-    PaymentKey message(TransactionKey signed) {
+    public PaymentKey message(TransactionKey signed) {
         return message(markIn(signed));
     }
 
     /** Returns where a payment of a file with that message id would be. Refusals are apart, as strangers can add them. */
-    List<PaymentKey> items(String messageId, AccountName debtor, String endToEndId, boolean settled) {
+    public List<PaymentKey> items(String messageId, String debtor, String endToEndId, boolean settled) {
         Mark mark = markOf(messageId);
         return tagsOf(debtor, endToEndId).stream()
                 .map(tag -> item(mark, tag, settled))
                 .toList();
     }
 
-    PaymentKey item(TransactionKey signed, boolean settled) {
+    public PaymentKey item(TransactionKey signed, boolean settled) {
         return item(markIn(signed), tagIn(signed), settled);
     }
 
     /** Returns where a payment would be that named its debtor so, whichever account that name has now. */
-    List<PaymentKey> byName(AccountName debtor, String endToEndId) {
+    public List<PaymentKey> byName(String debtor, String endToEndId) {
         return tagsOf(debtor, endToEndId).stream()
                 .map(tag -> byTag(tag, endToEndId))
                 .toList();
     }
 
-    PaymentKey byName(TransactionKey signed, String endToEndId) {
+    public PaymentKey byName(TransactionKey signed, String endToEndId) {
         return byTag(tagIn(signed), endToEndId);
     }
 
     /** Returns where a payment of any debtor would be, since only a journal knew which IBANs that debtor had. */
-    PaymentKey ofAnyDebtor(String endToEndId, long amount) {
+    public PaymentKey ofAnyDebtor(String endToEndId, long amount) {
         return secret.key("forgotten amount", out -> out.text(endToEndId).i64(amount));
     }
 
     /** Whether the id's check bits are those of this payment of its origin. */
-    boolean fits(TransactionKey signed, String endToEndId) {
+    public boolean fits(TransactionKey signed, String endToEndId) {
         long check = ids.fingerprint("payment/" + signed.origin() + "/" + endToEndId);
         return lowest(CHECK_BITS, ids.fingerprintIn(signed)) == lowest(CHECK_BITS, check);
     }
@@ -105,8 +104,8 @@ record ForgottenKeys(PaymentSecret secret, OldIds ids) {
     }
 
     /** A payment took the second tag if an earlier one of its file had the first. */
-    private List<Long> tagsOf(AccountName debtor, String endToEndId) {
-        long hash = ids.fingerprint("name/" + debtor.withoutScheme().scheme() + "/" + debtor.id() + "/" + endToEndId);
+    private List<Long> tagsOf(String debtor, String endToEndId) {
+        long hash = ids.fingerprint("name/" + debtor + "/" + endToEndId);
         long tag = lowest(PAYMENT_BITS, hash) >>> CHECK_BITS;
         return List.of(tag, tag ^ 1);
     }

@@ -1,4 +1,4 @@
-package granary.client.upgrade;
+package granary.migrate;
 
 import granary.protocol.state.Entry;
 import granary.protocol.transaction.Operation;

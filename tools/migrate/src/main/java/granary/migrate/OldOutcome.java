@@ -1,4 +1,4 @@
-package granary.client.upgrade;
+package granary.migrate;
 
 import granary.client.keys.Note;
 import granary.protocol.state.Outcome;

@@ -1,4 +1,4 @@
-package granary.client.upgrade;
+package granary.migrate;
 
 import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionKey;

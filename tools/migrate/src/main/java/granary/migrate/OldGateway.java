@@ -1,13 +1,11 @@
-package granary.gateway.keys;
+package granary.migrate;
 
+import granary.client.keys.KeyAnswer;
 import granary.client.keys.KeyedNote;
 import granary.client.keys.Note;
-import granary.client.upgrade.LogImport;
-import granary.client.upgrade.OldIds;
-import granary.client.upgrade.OldJournal;
-import granary.client.upgrade.OldOutcome;
-import granary.client.upgrade.OldPayer;
-import granary.client.upgrade.OldTrace;
+import granary.client.paidbefore.OldIds;
+import granary.client.paidbefore.OldRequests;
+import granary.gateway.keys.RequestNames;
 import granary.protocol.keys.KeyLog;
 import granary.protocol.keys.log.KeyUse;
 import granary.protocol.state.Outcome;
@@ -59,13 +57,15 @@ public record OldGateway(UnaryOperator<Path> dataIn) implements OldPayer {
 
     @Override
     public void importJournal(OldJournal journal, LogImport into) {
-        var old = new OldRequests(new RequestNames(into.secret()), into.ids());
+        var old = new OldRequests(into.secret(), into.ids());
+        var names = new RequestNames(into.secret());
         into.write(journal.signed("")
                 .filter(entry -> journal.signedUnder(entry.key() + SECOND_ENTRY).isEmpty())
-                .flatMap(entry -> old
-                        .notes(
+                .flatMap(entry -> names
+                        .notesOfOld(
+                                old,
                                 entry.key().replace(SECOND_ENTRY, ""),
-                                old.names().fingerprint(entry.request()),
+                                names.fingerprint(entry.request()),
                                 into
                                         .outcomes(
                                                 journal,
@@ -81,7 +81,7 @@ public record OldGateway(UnaryOperator<Path> dataIn) implements OldPayer {
     /** A refusal that did not use its id is left out. It may be of a stranger's copy, and it moved nothing. */
     @Override
     public void importTraces(List<OldTrace> traces, LogImport into) {
-        var names = new RequestNames(into.secret());
+        var names = new OldRequests(into.secret(), into.ids());
         Map<Request, List<Note.Earlier>> requests = traces.stream()
                 .filter(trace -> trace.ended().outcome().filter(Outcome::usesId).isPresent())
                 .sorted(Comparator.comparingInt(
@@ -108,7 +108,7 @@ public record OldGateway(UnaryOperator<Path> dataIn) implements OldPayer {
     }
 
     /** Writes each head at the first free place of its short fingerprint, unless an earlier place has it. */
-    private static void place(List<Head> heads, RequestNames names, LogImport into) {
+    private static void place(List<Head> heads, OldRequests names, LogImport into) {
         for (List<Head> left = heads; !left.isEmpty(); ) {
             Collection<Head> distinct = left.stream()
                     .collect(Collectors.toMap(Head::shortFingerprint, head -> head, (first, _) -> first))
@@ -117,7 +117,7 @@ public record OldGateway(UnaryOperator<Path> dataIn) implements OldPayer {
                     .map(head -> new KeyedNote(
                             names.trace(head.shortFingerprint(), head.index()), KeyedNote.NO_CONTENT, head.first()))
                     .toList();
-            var taken = LogImport.requireUsed(into.keys().write(notes, into.patience())).stream()
+            var taken = KeyAnswer.requireUsed(into.keys().write(notes, into.patience())).stream()
                     .collect(Collectors.toMap(use -> use.keys().getFirst(), use -> use));
             var next = new ArrayList<Head>();
             for (Head head : left) {

@@ -1,10 +1,10 @@
-package granary.gateway.keys;
+package granary.client.paidbefore;
 
+import granary.client.keys.Claimant;
 import granary.client.keys.KeyView;
-import granary.client.keys.KeyedNote;
 import granary.client.keys.Note;
-import granary.client.upgrade.OldIds;
-import granary.protocol.keys.Fingerprint;
+import granary.client.keys.PaymentKeys;
+import granary.client.keys.PaymentSecret;
 import granary.protocol.keys.PaymentKey;
 import granary.protocol.keys.log.KeyUse;
 import granary.protocol.state.Outcome;
@@ -19,12 +19,12 @@ import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Finds the requests of release 0.2 in the log, where {@link OldGateway} has put them. */
-public record OldRequests(RequestNames names, OldIds ids) {
-    static final String ID_KIND = "keys";
+/** Finds the requests of release 0.2 in the log, where the upgrade has put them. */
+public record OldRequests(PaymentSecret secret, OldIds ids) {
+    public static final String ID_KIND = "keys";
 
     /** The last bits of an old fingerprint came from the secret of one journal, which may be lost. */
-    static final int JOURNAL_BITS = 12;
+    public static final int JOURNAL_BITS = 12;
 
     /** The key of a request whose ids the caller chose began with the latest of them. */
     private static final Pattern CHOSEN_ID = Pattern.compile("id:(\\p{XDigit}{8})-(\\p{XDigit}{4})-7");
@@ -40,18 +40,28 @@ public record OldRequests(RequestNames names, OldIds ids) {
         }
     }
 
-    /** Returns the time of the id that the key names, if it names one. */
-    static Optional<Long> idTimeIn(String spelling) {
-        Matcher id = CHOSEN_ID.matcher(spelling);
-        return id.lookingAt()
-                ? Optional.of(HexFormat.fromHexDigitsToLong(id.group(1) + id.group(2)))
+    /** Returns nothing for a member that has always had payment keys. */
+    public static Optional<OldRequests> of(Claimant claimant) {
+        return claimant.predatesPaymentKeys()
+                ? Optional.of(new OldRequests(claimant.secret(), OldIds.ofMember(claimant.secret(), ID_KIND)))
                 : Optional.empty();
+    }
+
+    /** A caller could choose its id, if the key named it. Such a request left no trace of its key. */
+    public boolean namesAnOldId(KeyView view, List<String> spellings) {
+        return spellings.stream()
+                .map(CHOSEN_ID::matcher)
+                .filter(Matcher::lookingAt)
+                .map(id -> HexFormat.fromHexDigitsToLong(id.group(1) + id.group(2)))
+                .anyMatch(millis -> view.find(PaymentKeys.UPGRADED)
+                        .filter(upgraded -> millis < upgraded.timeMillis())
+                        .isPresent());
     }
 
     /** Returns the note of a journal's request under one of these spellings, and rather one that has paid. */
     public Optional<KeyUse> journalled(KeyView view, List<String> spellings) {
         return Stream.of(true, false)
-                .flatMap(paid -> spellings.stream().map(spelling -> names.old(spelling, paid)))
+                .flatMap(paid -> spellings.stream().map(spelling -> request(spelling, paid)))
                 .flatMap(key -> view.find(key).stream())
                 .findFirst();
     }
@@ -63,35 +73,34 @@ public record OldRequests(RequestNames names, OldIds ids) {
         return spellings.stream()
                 .flatMap(spelling -> {
                     long shortFingerprint = ids.fingerprint(spelling) >>> JOURNAL_BITS;
-                    return series(view, 0, index -> names.trace(shortFingerprint, index))
+                    return series(view, 0, index -> trace(shortFingerprint, index))
                             .map(first -> new Trace(spelling, withItems(view, first)));
                 })
                 .sorted(Comparator.comparing(Trace::hasPaid).reversed())
                 .toList();
     }
 
-    /** Returns the notes that record an old request. The last is the request's own, and any before it are a bulk's items. */
-    public List<KeyedNote> notes(String spelling, Fingerprint fingerprint, List<Note.Earlier> transactions) {
-        PaymentKey key = names.old(spelling, hasPaid(transactions));
-        if (transactions.size() == 1) {
-            return List.of(new KeyedNote(key, fingerprint, transactions.getFirst()));
-        }
-        List<PaymentKey> items = names.items(key, fingerprint, transactions.size());
-        return Stream.concat(
-                        IntStream.range(0, items.size())
-                                .mapToObj(
-                                        place -> new KeyedNote(items.get(place), fingerprint, transactions.get(place))),
-                        Stream.of(
-                                new KeyedNote(key, fingerprint, new BulkOpening(items.size(), List.of(), true).note())))
-                .toList();
+    /** One journal may have a request that expired or was refused, and another the same request as paid. */
+    public PaymentKey request(String spelling, boolean paid) {
+        return secret.key(paid ? "old request" : "unpaid old request", spelling);
     }
 
-    private static boolean hasPaid(List<Note.Earlier> transactions) {
+    /** Names the first transaction of each old request whose ids had this short fingerprint. */
+    public PaymentKey trace(long shortFingerprint, int index) {
+        return secret.key("old trace", out -> out.i64(shortFingerprint).i32(index));
+    }
+
+    /** Names the further transactions of such a request, from 1. */
+    public PaymentKey traceItem(TransactionKey first, int index) {
+        return secret.key("old trace's item", out -> out.put(first).i32(index));
+    }
+
+    public static boolean hasPaid(List<Note.Earlier> transactions) {
         return transactions.stream().anyMatch(each -> each.outcome().equals(Optional.of(Outcome.SETTLED)));
     }
 
     private List<Note.Earlier> withItems(KeyView view, Note.Earlier first) {
-        return Stream.concat(Stream.of(first), series(view, 1, index -> names.traceItem(first.transaction(), index)))
+        return Stream.concat(Stream.of(first), series(view, 1, index -> traceItem(first.transaction(), index)))
                 .toList();
     }
 

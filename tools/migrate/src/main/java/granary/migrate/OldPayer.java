@@ -1,4 +1,4 @@
-package granary.client.upgrade;
+package granary.migrate;
 
 import granary.protocol.keys.KeyLog;
 import java.nio.file.Path;

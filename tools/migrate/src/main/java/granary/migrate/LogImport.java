@@ -1,15 +1,14 @@
-package granary.client.upgrade;
+package granary.migrate;
 
 import granary.client.keys.KeyAnswer;
 import granary.client.keys.KeyedNote;
 import granary.client.keys.PaymentKeys;
 import granary.client.keys.PaymentSecret;
+import granary.client.paidbefore.OldIds;
 import granary.client.trade.TradeException;
-import granary.protocol.keys.log.KeyUse;
 import granary.protocol.transaction.TransactionBody;
 import granary.protocol.transaction.TransactionKey;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.function.Supplier;
@@ -71,20 +70,9 @@ public final class LogImport {
     static void write(PaymentKeys keys, Stream<KeyedNote> notes) {
         notes.gather(Gatherers.windowFixed(NOTES_AT_ONCE)).forEachOrdered(some -> {
             var seen = new HashSet<>();
-            var _ = requireUsed(keys.write(
+            var _ = KeyAnswer.requireUsed(keys.write(
                     some.stream().filter(note -> seen.add(note.key())).toList(),
                     PaymentKeys.within(OldHistory.PATIENCE)));
         });
-    }
-
-    public static List<KeyUse> requireUsed(List<KeyAnswer> answers) {
-        var uses = new ArrayList<KeyUse>();
-        for (KeyAnswer answer : answers) {
-            if (!(answer instanceof KeyAnswer.Used used)) {
-                throw new TradeException(TradeException.Reason.UNANSWERED, "the ledger saved no note in time");
-            }
-            uses.add(used.use());
-        }
-        return uses;
     }
 }

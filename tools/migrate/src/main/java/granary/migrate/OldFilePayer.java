@@ -1,5 +1,7 @@
-package granary.backoffice.files;
+package granary.migrate;
 
+import granary.backoffice.files.FileKeys;
+import granary.backoffice.files.FileRecord;
 import granary.backoffice.files.FileRecord.Declined;
 import granary.backoffice.files.FileRecord.Opened;
 import granary.backoffice.files.FileRecord.Ran;
@@ -7,13 +9,10 @@ import granary.backoffice.iso20022.IbanTable;
 import granary.backoffice.iso20022.PaymentReference;
 import granary.backoffice.iso20022.Rejection.Reason;
 import granary.client.interbank.Route;
+import granary.client.keys.KeyAnswer;
 import granary.client.keys.KeyedNote;
-import granary.client.upgrade.LogImport;
-import granary.client.upgrade.OldJournal;
-import granary.client.upgrade.OldJournal.Remark;
-import granary.client.upgrade.OldOutcome;
-import granary.client.upgrade.OldPayer;
-import granary.client.upgrade.OldTrace;
+import granary.client.paidbefore.ForgottenKeys;
+import granary.migrate.OldJournal.Remark;
 import granary.protocol.codec.Bytes;
 import granary.protocol.codec.LayoutReader;
 import granary.protocol.crypto.Hash;
@@ -178,7 +177,7 @@ public final class OldFilePayer implements OldPayer {
         into.write(notes.stream());
         // One note takes both keys, or the file could be opened anew after it had been reported as unpaid.
         PaymentKey message = names.message(messageId);
-        var _ = LogImport.requireUsed(into.keys().use(List.of(key), into.patience(), attempt -> {
+        var _ = KeyAnswer.requireUsed(into.keys().use(List.of(key), into.patience(), attempt -> {
             List<PaymentKey> guards = attempt.view().find(message).isEmpty() ? List.of(message) : List.of();
             return attempt.signNotes(List.of(attempt.note(0, content, guards, opened.toNote())));
         }));

@@ -1,13 +1,15 @@
-package granary.client.upgrade;
+package granary.migrate;
 
 import granary.client.GranaryClient;
 import granary.client.keys.ApplicationKeys;
 import granary.client.keys.Claimant;
+import granary.client.keys.KeyAnswer;
 import granary.client.keys.KeyLedger;
 import granary.client.keys.KeyedNote;
 import granary.client.keys.Note;
 import granary.client.keys.PaymentKeys;
 import granary.client.keys.PaymentSecret;
+import granary.client.paidbefore.OldIds;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.keys.KeyLog;
 import granary.protocol.keys.PaymentKey;
@@ -191,7 +193,7 @@ public final class Upgrade implements AutoCloseable {
 
     private KeyUse mark(KeyLog log, PaymentKey key) {
         var note = new KeyedNote(key, KeyedNote.NO_CONTENT, new Note.Opened(0));
-        return LogImport.requireUsed(log(log).write(List.of(note), PaymentKeys.within(OldHistory.PATIENCE)))
+        return KeyAnswer.requireUsed(log(log).write(List.of(note), PaymentKeys.within(OldHistory.PATIENCE)))
                 .getFirst();
     }
 

@@ -1,5 +1,6 @@
-package granary.backoffice.runs;
+package granary.migrate;
 
+import granary.backoffice.runs.Payment;
 import granary.protocol.codec.Bytes;
 import granary.protocol.codec.LayoutReader;
 import granary.protocol.codec.MalformedException;

@@ -1,9 +1,12 @@
 /**
- * Puts on the ledger the payment keys that a member used under release 0.2, which only its payers' journals knew.
+ * Converts what members' payers stored under release 0.2. Only the command line imports this package.
+ *
+ * <p>It puts on the ledger the payment keys that only the payers' journals knew, where {@link granary.client.paidbefore}
+ * finds them.
  *
  * <p>A journal may be a stale copy, or lost. But that release put a short secret fingerprint of the key in each id, as
- * {@link granary.client.upgrade.OldIds} describes, so the ledger has a trace of every key that ran. An
- * {@link granary.client.upgrade.Upgrade} therefore waits until nothing old can run, imports the folder's journals, and then reads
+ * {@link granary.client.paidbefore.OldIds} describes, so the ledger has a trace of every key that ran. An
+ * {@link granary.migrate.Upgrade} therefore waits until nothing old can run, imports the folder's journals, and then reads
  * the whole ledger for traces that they lack. Only then may the member's payers pay.
  *
  * <ul>
@@ -12,6 +15,6 @@
  * </ul>
  */
 @NullMarked
-package granary.client.upgrade;
+package granary.migrate;
 
 import org.jspecify.annotations.NullMarked;

@@ -1,14 +1,15 @@
-package granary.backoffice.runs;
+package granary.migrate;
 
+import granary.backoffice.runs.PairMarks;
+import granary.backoffice.runs.Payment;
+import granary.backoffice.runs.RowOutcome;
+import granary.backoffice.runs.RunKeys;
+import granary.backoffice.runs.RunLog;
+import granary.backoffice.runs.RunRows;
 import granary.client.interbank.Route;
 import granary.client.keys.KeyedNote;
 import granary.client.keys.Note;
-import granary.client.upgrade.LogImport;
-import granary.client.upgrade.OldIds;
-import granary.client.upgrade.OldJournal;
-import granary.client.upgrade.OldOutcome;
-import granary.client.upgrade.OldPayer;
-import granary.client.upgrade.OldTrace;
+import granary.client.paidbefore.OldRunKeys;
 import granary.protocol.codec.Bytes;
 import granary.protocol.keys.Fingerprint;
 import granary.protocol.keys.KeyLog;
@@ -19,7 +20,6 @@ import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionBody;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
@@ -34,29 +34,14 @@ import java.util.stream.Stream;
  * for new.
  */
 public final class OldRuns implements OldPayer {
-    static final String ID_KIND = "pay";
-
     private static final String FOLDER = "payments";
-
-    /** That release called a run whose name was lost after its fingerprint. */
-    private static final Pattern RECOVERED = Pattern.compile("recovered-[0-9a-f]{12}");
 
     /** It called a run that was given no name after the time. */
     private static final Pattern UNNAMED = Pattern.compile("[0-9]{8}-[0-9]{6}-[0-9]{3}");
 
-    /** These bits are 0 in a run's fingerprint. */
-    private static final long CHECK_BITS = 0xfff;
-
     private static final int ROWS_IN_A_PART = 65_536;
 
     private record OldRow(Payment payment, OldOutcome ended) {}
-
-    static long fingerprintOf(String name, OldIds ids) {
-        long whole = RECOVERED.matcher(name).matches()
-                ? HexFormat.fromHexDigitsToLong(name.substring(name.indexOf('-') + 1))
-                : ids.fingerprint(name);
-        return whole & ~CHECK_BITS;
-    }
 
     @Override
     public KeyLog log() {
@@ -65,7 +50,7 @@ public final class OldRuns implements OldPayer {
 
     @Override
     public String idKind() {
-        return ID_KIND;
+        return OldRunKeys.ID_KIND;
     }
 
     @Override
@@ -89,7 +74,7 @@ public final class OldRuns implements OldPayer {
             journal.signed(name + "/")
                     .flatMap(lot -> rowsOf(lot.transactions(), journal, into))
                     .gather(Gatherers.windowFixed(ROWS_IN_A_PART))
-                    .forEachOrdered(rows -> importPart(fingerprintOf(name, into.ids()), rows, into));
+                    .forEachOrdered(rows -> importPart(oldKeys(into).run(name), rows, into));
         }
     }
 
@@ -101,13 +86,13 @@ public final class OldRuns implements OldPayer {
     public void importTraces(List<OldTrace> traces, LogImport into) {
         traces.stream()
                 .filter(trace -> trace.ended().outcome().filter(Outcome::usesId).isPresent())
-                .filter(trace -> (into.ids().fingerprintIn(trace.key()) & CHECK_BITS) == 0)
+                .filter(trace -> (into.ids().fingerprintIn(trace.key()) & OldRunKeys.CHECK_BITS) == 0)
                 .collect(Collectors.groupingBy(
                         trace -> into.ids().fingerprintIn(trace.key()), TreeMap::new, Collectors.toList()))
                 .forEach((run, own) -> own.stream()
                         .gather(Gatherers.windowFixed(ROWS_IN_A_PART))
                         .forEachOrdered(some -> importPart(
-                                run,
+                                oldKeys(into).run(run),
                                 rowsOf(
                                                 into.bodies(some),
                                                 some.stream()
@@ -138,28 +123,27 @@ public final class OldRuns implements OldPayer {
     /** A manifest has the rows that were not yet signed too, and tells which file a run without a name was of. */
     private static void importManifest(OldManifest manifest, LogImport into) {
         var names = new RunKeys(into.secret());
-        long run = fingerprintOf(manifest.name(), into.ids());
+        PaymentKey run = oldKeys(into).run(manifest.name());
         importPart(run, List.of(), into);
-        var marks = new PairMarks(logOf(into), names, names.oldRun(run), names.oldRun(run));
+        var marks = new PairMarks(logOf(into), names, run, run);
         marks.takeOrShare(manifest.payments());
         if (UNNAMED.matcher(manifest.name()).matches()) {
             into.write(Stream.of(new KeyedNote(
-                    names.oldName(new RunRows(names, manifest.payments()).digest()),
+                    oldKeys(into).name(new RunRows(names, manifest.payments()).digest()),
                     KeyedNote.NO_CONTENT,
                     new Note.Other(Bytes.wrap(manifest.name().getBytes(StandardCharsets.UTF_8))))));
         }
     }
 
     /** The same rows find the same part again, so a repeated import only fills its gaps. */
-    private static void importPart(long fingerprint, List<OldRow> rows, LogImport into) {
+    private static void importPart(PaymentKey run, List<OldRow> rows, LogImport into) {
         var names = new RunKeys(into.secret());
         RunLog log = logOf(into);
-        PaymentKey run = names.oldRun(fingerprint);
         List<RowOutcome> outcomes =
                 rows.stream().map(row -> outcomeOf(row, names)).toList();
         Fingerprint digest =
                 into.secret().fingerprint("old run part", out -> outcomes.forEach(one -> out.put(one.asNote())));
-        PaymentKey part = partFor(run, digest, rows.size(), names, log);
+        PaymentKey part = partFor(run, digest, rows.size(), oldKeys(into), log);
         into.write(IntStream.range(0, outcomes.size())
                 .mapToObj(position -> new KeyedNote(
                         names.item(part, position),
@@ -169,9 +153,9 @@ public final class OldRuns implements OldPayer {
                 .takeOrShare(rows.stream().map(OldRow::payment).toList());
     }
 
-    private static PaymentKey partFor(PaymentKey run, Fingerprint digest, int rows, RunKeys names, RunLog log) {
+    private static PaymentKey partFor(PaymentKey run, Fingerprint digest, int rows, OldRunKeys names, RunLog log) {
         for (int number = 0; ; number++) {
-            var opening = new KeyedNote(names.oldPart(run, number), digest, new Note.Opened(rows));
+            var opening = new KeyedNote(names.part(run, number), digest, new Note.Opened(rows));
             if (log.write(opening).fingerprint().equals(digest)) {
                 return opening.key();
             }
@@ -187,6 +171,10 @@ public final class OldRuns implements OldPayer {
                 ended.outcome().orElseThrow(),
                 ended.height(),
                 ended.position());
+    }
+
+    private static OldRunKeys oldKeys(LogImport into) {
+        return new OldRunKeys(into.secret(), into.ids());
     }
 
     private static RunLog logOf(LogImport into) {

@@ -1,4 +1,4 @@
-package granary.client.upgrade;
+package granary.migrate;
 
 import granary.protocol.codec.Bytes;
 import granary.protocol.codec.LayoutReader;
