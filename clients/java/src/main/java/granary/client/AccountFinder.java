@@ -1,9 +1,10 @@
 package granary.client;
 
-import granary.client.answer.AccountReading;
 import granary.client.answer.RangeReading;
 import granary.protocol.register.Account;
 import granary.protocol.register.LeafRange;
+import granary.protocol.register.RecordKey;
+import granary.protocol.register.RecordProof;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -43,7 +44,7 @@ public final class AccountFinder {
     /** After this many single reads a range is read for a caller that keeps it, and is judged for one that does not. */
     private static final int WORTH_A_RANGE = 12;
 
-    /** A range takes about the time of this many single reads, each of which has a path and a seal of its own. */
+    /** A range takes about the time of this many single reads, each of which has a path of its own. */
     private static final int SPARED_BY_A_RANGE = 64;
 
     /** The accounts whose ranges are remembered, in about 8 MB. */
@@ -54,8 +55,11 @@ public final class AccountFinder {
     /** The single accounts that are read at once. */
     private static final int READS_AT_ONCE = 256;
 
+    /** Once no range has turned out to be worth reading, rounds grow up to this size, since each takes a round trip. */
+    private static final int MOST_READS_AT_ONCE = 2048;
+
     private final Consumer<Duration> catchUp;
-    private final BiFunction<Long, Duration, CompletableFuture<AccountReading>> readAccount;
+    private final BiFunction<List<RecordKey>, Duration, CompletableFuture<List<RecordProof>>> readRecords;
     private final BiFunction<LeafRange, Duration, CompletableFuture<RangeReading>> readRange;
     private final Map<LeafRange, Integer> singleReads = new ConcurrentHashMap<>();
 
@@ -63,15 +67,15 @@ public final class AccountFinder {
     private final Map<Long, LeafRange> located = new ConcurrentHashMap<>();
 
     public AccountFinder(GranaryClient client) {
-        this(timeout -> client.caughtUp(timeout).join(), client.atFloor()::account, client.atFloor()::read);
+        this(timeout -> client.caughtUp(timeout).join(), client.atFloor()::records, client.atFloor()::read);
     }
 
     AccountFinder(
             Consumer<Duration> catchUp,
-            BiFunction<Long, Duration, CompletableFuture<AccountReading>> readAccount,
+            BiFunction<List<RecordKey>, Duration, CompletableFuture<List<RecordProof>>> readRecords,
             BiFunction<LeafRange, Duration, CompletableFuture<RangeReading>> readRange) {
         this.catchUp = catchUp;
-        this.readAccount = readAccount;
+        this.readRecords = readRecords;
         this.readRange = readRange;
     }
 
@@ -100,19 +104,19 @@ public final class AccountFinder {
 
         // The accounts are taken in random order, so those so far are a fair sample of the rest.
         var hits = new HashMap<LeafRange, Integer>();
+        int atOnce = READS_AT_ONCE;
         for (ListIterator<Long> rest = shuffled(wanted).listIterator(); rest.hasNext(); ) {
-            List<Long> round = nextRound(rest, found::containsKey);
+            List<Long> round = nextRound(rest, found::containsKey, atOnce);
             List<LeafRange> around = readSingly(round, timeout, keep);
             around.forEach(range -> hits.merge(range, 1, Integer::sum));
             long taken = rest.nextIndex();
             long enough = Math.max(WORTH_A_RANGE, SPARED_BY_A_RANGE * taken / Math.max(1, wanted.size() - taken));
-            readRanges(
-                    around.stream()
-                            .distinct()
-                            .filter(range -> hits.getOrDefault(range, 0) >= enough)
-                            .toList(),
-                    timeout,
-                    keep);
+            List<LeafRange> crowded = around.stream()
+                    .distinct()
+                    .filter(range -> hits.getOrDefault(range, 0) >= enough)
+                    .toList();
+            readRanges(crowded, timeout, keep);
+            atOnce = crowded.isEmpty() ? Math.min(2 * atOnce, MOST_READS_AT_ONCE) : READS_AT_ONCE;
         }
         return found;
     }
@@ -155,7 +159,7 @@ public final class AccountFinder {
         }
         for (Iterator<Long> rest = shuffled(new HashSet<>(numbers)).iterator(); rest.hasNext(); ) {
             var crowded = new ArrayList<LeafRange>();
-            for (LeafRange range : readSingly(nextRound(rest, isKnown), timeout, proven)) {
+            for (LeafRange range : readSingly(nextRound(rest, isKnown, READS_AT_ONCE), timeout, proven)) {
                 if (singleReads.merge(range, 1, Integer::sum) == WORTH_A_RANGE) {
                     crowded.add(range);
                 }
@@ -175,9 +179,9 @@ public final class AccountFinder {
         return shuffled;
     }
 
-    private static List<Long> nextRound(Iterator<Long> rest, Predicate<Long> isKnown) {
+    private static List<Long> nextRound(Iterator<Long> rest, Predicate<Long> isKnown, int most) {
         var round = new ArrayList<Long>();
-        while (round.size() < READS_AT_ONCE && rest.hasNext()) {
+        while (round.size() < most && rest.hasNext()) {
             Optional.of(rest.next()).filter(isKnown.negate()).ifPresent(round::add);
         }
         return round;
@@ -187,11 +191,15 @@ public final class AccountFinder {
     private List<LeafRange> readSingly(
             List<Long> numbers, Supplier<Duration> timeout, ObjLongConsumer<Account> proven) {
         var around = new ArrayList<LeafRange>();
-        for (AccountReading reading : all(numbers, number -> readAccount.apply(number, timeout.get()))) {
-            reading.account().ifPresent(account -> {
-                proven.accept(account, reading.height());
-                around.add(new LeafRange(
-                        RANGE_LEVEL, reading.proof().proven().range().first() >> RANGE_LEVEL));
+        if (numbers.isEmpty()) {
+            return around;
+        }
+        List<RecordKey> keys =
+                numbers.stream().<RecordKey>map(RecordKey.OfAccount::new).toList();
+        for (RecordProof proof : readRecords.apply(keys, timeout.get()).join()) {
+            proof.account().ifPresent(account -> {
+                proven.accept(account, proof.seal().height());
+                around.add(new LeafRange(RANGE_LEVEL, proof.proven().range().first() >> RANGE_LEVEL));
             });
         }
         return around;

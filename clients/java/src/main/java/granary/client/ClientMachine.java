@@ -20,17 +20,9 @@ import granary.client.peer.LinkProbe;
 import granary.client.peer.PeerHealth;
 import granary.client.peer.ResponseVerifier;
 import granary.client.peer.WatchCounter;
-import granary.client.read.AttestedKeysReader;
-import granary.client.read.FeedPageReader;
-import granary.client.read.IndexerClient;
-import granary.client.read.KeyLogReader;
-import granary.client.read.ListReader;
 import granary.client.read.PresentHeight;
 import granary.client.read.RangeQuery;
-import granary.client.read.RecordReader;
-import granary.client.read.RefusalReader;
-import granary.client.read.StatementAssembler;
-import granary.client.read.VerifiedReader;
+import granary.client.read.Readers;
 import granary.client.submit.EarlyTransactions;
 import granary.client.submit.PendingTransaction;
 import granary.client.submit.ReceiptWatcher;
@@ -57,6 +49,7 @@ import granary.protocol.port.HostScope;
 import granary.protocol.port.Machine;
 import granary.protocol.register.LeafRange;
 import granary.protocol.register.RecordKey;
+import granary.protocol.register.RecordProof;
 import granary.protocol.register.RegisterRecord;
 import granary.protocol.state.RefusalPage;
 import granary.protocol.state.RefusalQuery;
@@ -69,6 +62,7 @@ import granary.protocol.transaction.TransactionBody;
 import granary.protocol.transaction.TransactionKey;
 import granary.protocol.verify.Fault;
 import granary.protocol.verify.Verifier;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -78,12 +72,6 @@ import java.util.function.LongConsumer;
  * only on its own thread, where it also runs each callback, exactly once. Applications use {@link GranaryClient}.
  */
 public final class ClientMachine implements Machine {
-    /**
-     * Requests for key logs and lists' records are numbered from here, apart from those for entries. Every executor has those, and
-     * only some have the index, so each has its own failover and request numbers.
-     */
-    private static final long FIRST_KEY_LOG_REQUEST = 1L << 48;
-
     /** Ledger time may be a second ahead of honest clocks, and this client's clock a second behind them. */
     private static final long CLOCKS_APART_MILLIS = 2000;
 
@@ -112,17 +100,7 @@ public final class ClientMachine implements Machine {
     private LapsedTransactions lapsedClaims;
     private EarlyTransactions earlyTransactions;
     private TransactionWatcher transactionWatcher;
-    private RecordReader lookups;
-    private IndexerClient indexers;
-    private FeedPageReader feeds;
-    private IndexerClient keyLogServers;
-    private KeyLogReader keyLogs;
-    private StatementAssembler statements;
-    private VerifiedReader reads;
-    private RefusalReader refusals;
-    private AttestedKeysReader attestedKeys;
-    private ListReader lists;
-    private PresentHeight present;
+    private Readers readers;
 
     /** @param memberKey the present client key of the member. It signs the headers of the member's own batches */
     public ClientMachine(Verifier verifier, int member, Signer memberKey, Host host) {
@@ -149,7 +127,7 @@ public final class ClientMachine implements Machine {
     public void enter(Epoch epoch) {
         scope.close();
         verifier = verifier.in(epoch);
-        beginEpoch(Optional.of(present));
+        beginEpoch(Optional.of(readers.present));
     }
 
     private void beginEpoch(Optional<PresentHeight> earlier) {
@@ -190,25 +168,8 @@ public final class ClientMachine implements Machine {
         router.add(resolverOf(transactionWatcher, responseVerifier), transactionWatcher::isIdle);
         router.add(resolverOf(lapsed, responseVerifier), lapsed::isIdle);
         router.add(resolverOf(lapsedClaims, responseVerifier), lapsedClaims::isIdle);
-        reads = new VerifiedReader(
-                verifier,
-                host,
-                responseVerifier,
-                peerHealth,
-                ledger,
-                floor,
-                new ExecutorSelector(epoch, member, peerHealth));
-        lookups = new RecordReader(reads);
-        indexers = new IndexerClient(epoch, member, host, peerHealth, 0);
-        keyLogServers = new IndexerClient(epoch, member, host, peerHealth, FIRST_KEY_LOG_REQUEST);
-        keyLogs = new KeyLogReader(verifier, host, responseVerifier, floor, keyLogServers);
-        feeds = new FeedPageReader(verifier, host, responseVerifier, floor, indexers);
-        present = new PresentHeight(epoch, host.clock(), host.network(), floor, reads::fetchSeal);
-        earlier.ifPresent(present::succeed);
-        refusals = new RefusalReader(epoch, host);
-        attestedKeys = new AttestedKeysReader(verifier, host, responseVerifier, peerHealth);
-        lists = new ListReader(verifier, host, responseVerifier, floor, attestedKeys, keyLogServers, indexers);
-        statements = new StatementAssembler(verifier, host.clock(), responseVerifier, indexers, lookups);
+        readers = new Readers(verifier, member, host, responseVerifier, peerHealth, ledger, floor);
+        earlier.ifPresent(readers.present::succeed);
         epochCheck = new EpochCheck(verifier, host, responseVerifier, peerHealth, ledger);
         calls.enter(epoch, epochCheck, floor);
     }
@@ -274,7 +235,17 @@ public final class ClientMachine implements Machine {
 
     /** Reads one account, as {@link #read} does a range. */
     public void account(long number, long timeoutMillis, Consumer<Optional<AccountReading>> answer) {
-        calls.read(timeoutMillis, answer, (millis, done) -> lookups.account(number, millis, done));
+        calls.read(timeoutMillis, answer, (millis, done) -> readers.lookups.account(number, millis, done));
+    }
+
+    /** Does the same, but accounts that are asked for at one moment share a request. */
+    public void accountWithOthers(long number, long timeoutMillis, Consumer<Optional<AccountReading>> answer) {
+        calls.read(timeoutMillis, answer, (millis, done) -> readers.lookups.accountWithOthers(number, millis, done));
+    }
+
+    /** Serves {@link GranaryClient#records}. */
+    public void records(List<RecordKey> keys, long timeoutMillis, Consumer<Optional<List<RecordProof>>> answer) {
+        calls.read(timeoutMillis, answer, (millis, done) -> readers.lookups.records(keys, millis, done));
     }
 
     /** Reads one record, as {@link #read} does a range. The type must be the one that is stored under such a key. */
@@ -283,8 +254,8 @@ public final class ClientMachine implements Machine {
         calls.read(
                 timeoutMillis,
                 answer,
-                (millis, done) -> lookups.record(key, type, millis, reading -> {
-                    reading.ifPresent(found -> feeds.observe(found.proof()));
+                (millis, done) -> readers.lookups.record(key, type, millis, reading -> {
+                    reading.ifPresent(found -> readers.feeds.observe(found.proof()));
                     done.accept(reading);
                 }));
     }
@@ -292,7 +263,8 @@ public final class ClientMachine implements Machine {
     /** Serves {@link GranaryClient#feed}. The answer is empty if no executor proved a page in time. */
     public void feed(
             int member, long cursor, long waitMillis, long timeoutMillis, Consumer<Optional<FeedPage>> answer) {
-        calls.read(timeoutMillis, answer, (millis, done) -> feeds.page(member, cursor, waitMillis, millis, done));
+        calls.read(
+                timeoutMillis, answer, (millis, done) -> readers.feeds.page(member, cursor, waitMillis, millis, done));
     }
 
     /** Serves {@link GranaryClient#keyLog}. The answer is empty if no executor proved a page in time. */
@@ -302,7 +274,7 @@ public final class ClientMachine implements Machine {
             long waitMillis,
             long timeoutMillis,
             Consumer<Optional<KeyLogReading>> answer) {
-        calls.read(timeoutMillis, answer, (millis, done) -> keyLogs.page(log, from, waitMillis, millis, done));
+        calls.read(timeoutMillis, answer, (millis, done) -> readers.keyLogs.page(log, from, waitMillis, millis, done));
     }
 
     /** Serves {@link GranaryClient#tipSince}. */
@@ -318,7 +290,7 @@ public final class ClientMachine implements Machine {
 
     /** Serves {@link GranaryClient#list}. */
     public void list(ListQuery first, long timeoutMillis, Consumer<Optional<ListPage>> answer) {
-        calls.read(timeoutMillis, answer, (millis, done) -> lists.page(first, millis, done));
+        calls.read(timeoutMillis, answer, (millis, done) -> readers.lists.page(first, millis, done));
     }
 
     /** Serves {@link GranaryClient#assetFeed}. */
@@ -328,12 +300,15 @@ public final class ClientMachine implements Machine {
             long waitMillis,
             long timeoutMillis,
             Consumer<Optional<AssetFeedPage>> answer) {
-        calls.read(timeoutMillis, answer, (millis, done) -> lists.assetFeed(asset, cursor, waitMillis, millis, done));
+        calls.read(
+                timeoutMillis,
+                answer,
+                (millis, done) -> readers.lists.assetFeed(asset, cursor, waitMillis, millis, done));
     }
 
     /** Serves {@link GranaryClient#refusals}. */
     public void refusals(RefusalQuery query, long timeoutMillis, Consumer<Optional<RefusalPage>> answer) {
-        calls.read(timeoutMillis, answer, (millis, done) -> refusals.page(query, millis, done));
+        calls.read(timeoutMillis, answer, (millis, done) -> readers.refusals.page(query, millis, done));
     }
 
     /** Serves {@link GranaryClient#statement}. */
@@ -353,12 +328,12 @@ public final class ClientMachine implements Machine {
                 timeoutMillis,
                 new StatementAnswer.Unanswered(),
                 answer,
-                (millis, done) -> statements.fetch(account, fromMillis, toMillis, size, millis, done));
+                (millis, done) -> readers.statements.fetch(account, fromMillis, toMillis, size, millis, done));
     }
 
     /** Reads at or above the floor. The answer is empty if no executor proved one in time. */
     public void read(LeafRange range, long timeoutMillis, Consumer<Optional<RangeReading>> answer) {
-        calls.read(timeoutMillis, answer, (millis, done) -> reads.ask(new RangeQuery(range), millis, done));
+        calls.read(timeoutMillis, answer, (millis, done) -> readers.reads.ask(new RangeQuery(range), millis, done));
     }
 
     /** Returns the highest height that this client has seen saved or read. */
@@ -372,7 +347,7 @@ public final class ClientMachine implements Machine {
 
     /** Serves {@link GranaryClient#raiseFloorToPresent}. */
     public void raiseFloorToPresent(long timeoutMillis, Consumer<Optional<Long>> answer) {
-        calls.read(timeoutMillis, answer, (millis, done) -> present.raiseFloor(millis, done));
+        calls.read(timeoutMillis, answer, (millis, done) -> readers.present.raiseFloor(millis, done));
     }
 
     /** Raises the floor to the present, and then makes the read with the time that is left. If there is none, it runs the other action. */
@@ -425,12 +400,7 @@ public final class ClientMachine implements Machine {
             transactionWatcher.connected(node);
             lapsed.connected(node);
             lapsedClaims.connected(node);
-            reads.connected(node);
-            indexers.connected(node);
-            keyLogServers.connected(node);
-            refusals.connected(node);
-            attestedKeys.connected(node);
-            present.connected(node);
+            readers.connected(node);
         }
     }
 
@@ -442,9 +412,7 @@ public final class ClientMachine implements Machine {
                 sender.disconnected(node, outbox.launched());
             } else if (node.layer() == Layer.EXECUTION) {
                 outbox.launched().forEach(parcel -> receiptWatcher.disconnected(parcel, node));
-                reads.disconnected(node);
-                indexers.disconnected(node);
-                keyLogServers.disconnected(node);
+                readers.disconnected(node);
             }
         }
     }
@@ -471,21 +439,19 @@ public final class ClientMachine implements Machine {
             case ClientMessage.Absent(var absence) -> router.resolve(executor, 1, one -> one.absent(executor, absence));
             case ClientMessage.Displaced(var displacement) ->
                 router.resolve(executor, 1, one -> one.displaced(executor, displacement));
-            case ClientMessage.Reply reply -> reads.reply(executor, reply);
             case ChainMessage.Tip tip when tip.nonce() == EpochCheck.NONCE -> epochCheck.reply(executor, tip);
             case ChainMessage.Tip tip when LinkProbe.isAnswer(tip) -> receiptWatcher.onProbeAnswer(executor, tip);
-            case ChainMessage.Tip tip -> present.reply(executor, tip);
-            case ClientMessage.Listed reply -> attestedKeys.reply(executor, reply);
-            case ClientMessage.Refusals reply -> refusals.reply(executor, reply);
-            case ClientMessage.IndexReply reply ->
-                (reply.request() < FIRST_KEY_LOG_REQUEST ? indexers : keyLogServers).reply(executor, reply);
-            default -> peerHealth.ban(executor, Fault.UNEXPECTED_MESSAGE);
+            default -> {
+                if (!readers.take(executor, message)) {
+                    peerHealth.ban(executor, Fault.UNEXPECTED_MESSAGE);
+                }
+            }
         }
     }
 
     /** The local clock may be behind, so any read is made: its seal tells the ledger's time. */
     private void learnTimeIfEarly(long dueMillis, long timeoutMillis) {
-        if (ledger.height() < 0 && earlyTransactions.isEarly(dueMillis) && reads.isIdle()) {
+        if (ledger.height() < 0 && earlyTransactions.isEarly(dueMillis) && readers.reads.isIdle()) {
             read(LeafRange.of(0), timeoutMillis, _ -> {});
         }
     }

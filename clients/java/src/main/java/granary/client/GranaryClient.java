@@ -27,6 +27,7 @@ import granary.protocol.register.Hold;
 import granary.protocol.register.LeafRange;
 import granary.protocol.register.MemberBook;
 import granary.protocol.register.RecordKey;
+import granary.protocol.register.RecordProof;
 import granary.protocol.register.RegisterRecord;
 import granary.protocol.state.RefusalPage;
 import granary.protocol.state.RefusalQuery;
@@ -194,7 +195,9 @@ public final class GranaryClient implements AutoCloseable {
 
     /** Reads an account, or proof that there is none. Every read below is as fresh as {@link #read}. */
     public CompletableFuture<AccountReading> account(long number, Duration timeout) {
-        return fresh(timeout, (machine, millis, answer) -> machine.account(number, millis, answer));
+        return readsPresent
+                ? fresh(timeout, (machine, millis, answer) -> machine.accountWithOthers(number, millis, answer))
+                : fresh(timeout, (machine, millis, answer) -> machine.account(number, millis, answer));
     }
 
     public CompletableFuture<RecordReading<Asset>> asset(AssetId id, Duration timeout) {
@@ -218,6 +221,13 @@ public final class GranaryClient implements AutoCloseable {
     /** Reads whichever kind of record the key names. */
     public CompletableFuture<RecordReading<RegisterRecord>> record(RecordKey key, Duration timeout) {
         return lookup(key, RegisterRecord.class, timeout);
+    }
+
+    /** Reads many records, and returns their proofs in order. Accounts and holds cost far less in this way than singly. */
+    public CompletableFuture<List<RecordProof>> records(List<RecordKey> keys, Duration timeout) {
+        List<RecordKey> wanted = List.copyOf(keys);
+        wanted.forEach(RecordKey::encode);
+        return fresh(timeout, (machine, millis, answer) -> machine.records(wanted, millis, answer));
     }
 
     /** Reads every record under one seal. That takes many reads, so it times out unless the ledger is quiet. */

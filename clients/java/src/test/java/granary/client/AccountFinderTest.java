@@ -2,7 +2,6 @@ package granary.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import granary.client.answer.AccountReading;
 import granary.client.answer.RangeReading;
 import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.MerklePath;
@@ -33,7 +32,7 @@ class AccountFinderTest {
     private static final Supplier<Duration> TIMEOUT = () -> Duration.ofSeconds(1);
     private static final Seal SEAL = SampleGenesis.unsignedSeal(1, new StateSummary(SLOTS, Hash.ZERO, Hash.ZERO));
 
-    private final AccountFinder finder = new AccountFinder(_ -> {}, this::readAccount, this::readRange);
+    private final AccountFinder finder = new AccountFinder(_ -> {}, this::readRecords, this::readRange);
     private int singleReads;
     private int rangeReads;
 
@@ -106,13 +105,18 @@ class AccountFinderTest {
         assertThat(singleReads).isLessThan(SLOTS / 50);
     }
 
-    private CompletableFuture<AccountReading> readAccount(long number, Duration timeout) {
+    private CompletableFuture<List<RecordProof>> readRecords(List<RecordKey> keys, Duration timeout) {
+        return CompletableFuture.completedFuture(keys.stream()
+                .map(key -> proofOf(((RecordKey.OfAccount) key).number()))
+                .toList());
+    }
+
+    private RecordProof proofOf(long number) {
         singleReads++;
         int slot = (int) (number / GAP);
         var leaf = new RegisterLeaf(new RecordKey.OfAccount((slot + 1) * GAP), inSlot(slot));
         var proven = new ProvenRecords(LeafRange.of(slot), List.of(leaf), MerklePath.EMPTY);
-        return CompletableFuture.completedFuture(
-                new AccountReading(new RecordProof(new RecordKey.OfAccount(number), proven, SEAL)));
+        return new RecordProof(new RecordKey.OfAccount(number), proven, SEAL);
     }
 
     private CompletableFuture<RangeReading> readRange(LeafRange range, Duration timeout) {

@@ -18,7 +18,7 @@ interface ReadQuery<R extends ClientMessage.Reply, T> {
 
     Class<R> replyType();
 
-    /** Returns the most leaves that a true reply holds. */
+    /** Returns the size of the largest true reply, in leaves of a range. */
     int leaves();
 
     /** Whether the reply has the form of an answer to this query. Only then does it wait for its check. */

@@ -194,7 +194,7 @@ public final class VerifiedReader {
     }
 
     public void reply(NodeId executor, ClientMessage.Reply reply) {
-        if (!owed.replied(executor, reply.request(), reply.records().leaves().size())) {
+        if (!owed.replied(executor, reply.request(), reply.leafCount())) {
             host.network().unwanted(executor);
         }
         replies++;
@@ -394,9 +394,7 @@ public final class VerifiedReader {
     private <R extends ClientMessage.Reply, T> void check(Open<R, T> read, NodeId executor, ClientMessage.Reply any) {
         R reply = read.query.replyType().cast(any);
         Optional<Verified<Seal>> known = responseVerifier.known(reply.seal());
-        if (responseVerifier.isBusy()
-                && known.isPresent()
-                && reply.records().leaves().size() == 1) {
+        if (responseVerifier.isBusy() && known.isPresent() && reply.leafCount() == 1) {
             // One path costs far less than two hand-overs, which would limit the rate once replies queue for the
             // worker.
             conclude(read, executor, known.get().value(), read.query.check(verifier, known.get(), reply));

@@ -66,9 +66,7 @@ public final class ProofBundle implements StepAccounts.Records {
 
         @Override
         public List<RecordProof> records(List<RecordKey> keys) {
-            return keys.stream().map(key -> reader().record(key, timeLeft.get())).toList().stream()
-                    .map(reading -> await(reading).proof())
-                    .toList();
+            return await(reader().records(keys, timeLeft.get()));
         }
 
         @Override

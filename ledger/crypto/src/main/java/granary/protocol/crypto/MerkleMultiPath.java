@@ -4,8 +4,12 @@ import granary.protocol.codec.Encodable;
 import granary.protocol.codec.LayoutReader;
 import granary.protocol.codec.LayoutWriter;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 
 /**
  * One Merkle proof for many leaves of a {@link MerkleTree}: the siblings that the leaves do not give themselves, level
@@ -18,6 +22,18 @@ public record MerkleMultiPath(List<Hash> siblings) implements Encodable {
     public interface Nodes {
         Hash at(int level, long index);
     }
+
+    /** Is shown each two nodes of a level that are joined. */
+    private interface Joins {
+        void show(int level, long parent, Hash left, Hash right);
+
+        default Hash join(int level, long parent, Hash left, Hash right) {
+            show(level, parent, left, right);
+            return MerkleTree.join(left, right);
+        }
+    }
+
+    private record Parent(int childrenLevel, long index) {}
 
     public MerkleMultiPath {
         siblings = List.copyOf(siblings);
@@ -50,6 +66,24 @@ public record MerkleMultiPath(List<Hash> siblings) implements Encodable {
 
     /** Whether the indexes rise, and the tree has these hashes there. The number of leaves must come from something signed. */
     public boolean proves(long[] indexes, List<Hash> hashes, long leaves, Hash root) {
+        return proves(indexes, hashes, leaves, root, (_, _, _, _) -> {});
+    }
+
+    /** Checks the same, and returns each leaf's own path. The result is empty unless it holds. */
+    public Optional<List<MerklePath>> split(long[] indexes, List<Hash> hashes, long leaves, Hash root) {
+        var joined = new HashMap<Parent, List<Hash>>();
+        Joins keep = (level, parent, left, right) -> joined.put(new Parent(level, parent), List.of(left, right));
+        if (!proves(indexes, hashes, leaves, root, keep)) {
+            return Optional.empty();
+        }
+        Nodes known = (level, index) ->
+                Objects.requireNonNull(joined.get(new Parent(level, index / 2))).get((int) (index % 2));
+        return Optional.of(Arrays.stream(indexes)
+                .mapToObj(index -> new MerklePath(of(new long[] {index}, leaves, known).siblings))
+                .toList());
+    }
+
+    private boolean proves(long[] indexes, List<Hash> hashes, long leaves, Hash root, Joins joins) {
         for (int i = 0; i < indexes.length; i++) {
             if (indexes[i] <= (i == 0 ? -1 : indexes[i - 1]) || indexes[i] >= leaves) {
                 return false;
@@ -59,17 +93,20 @@ public record MerkleMultiPath(List<Hash> siblings) implements Encodable {
         long[] at = indexes.clone();
         Hash[] nodes = hashes.toArray(Hash[]::new);
         int count = at.length;
-        for (long last = leaves - 1; last > 0; last /= 2) {
+        int level = 0;
+        for (long last = leaves - 1; last > 0; last /= 2, level++) {
             int parents = 0;
             for (int i = 0; i < count; i++) {
                 Hash node = nodes[i];
                 if (isPaired(at, i, count)) {
-                    node = MerkleTree.join(node, nodes[++i]);
+                    node = joins.join(level, at[i] / 2, node, nodes[++i]);
                 } else if ((at[i] ^ 1) <= last) {
                     if (!given.hasNext()) {
                         return false;
                     }
-                    node = at[i] % 2 == 0 ? MerkleTree.join(node, given.next()) : MerkleTree.join(given.next(), node);
+                    node = at[i] % 2 == 0
+                            ? joins.join(level, at[i] / 2, node, given.next())
+                            : joins.join(level, at[i] / 2, given.next(), node);
                 }
                 nodes[parents] = node;
                 at[parents++] = at[i] / 2;

@@ -175,7 +175,12 @@ public sealed interface ClientMessage extends Message {
         }
     }
 
-    record Leaves(long request, Seal seal, ProvenLeaves leaves) implements IndexReply {}
+    record Leaves(long request, Seal seal, ProvenLeaves leaves) implements IndexReply, Reply {
+        @Override
+        public int leafCount() {
+            return leaves.leaves().size();
+        }
+    }
 
     /**
      * Asks any executor for the page of a key log that starts at an index. It answers under a seal at or above the floor,
@@ -229,11 +234,16 @@ public sealed interface ClientMessage extends Message {
 
         Seal seal();
 
-        ProvenRecords records();
+        int leafCount();
     }
 
     /** Works as a {@link Read} does, for the one leaf that covers a key. */
     record Lookup(long request, RecordKey key, long floorHeight) implements ClientMessage {}
 
-    record Found(long request, Seal seal, ProvenRecords records) implements Reply {}
+    record Found(long request, Seal seal, ProvenRecords records) implements Reply {
+        @Override
+        public int leafCount() {
+            return records.leaves().size();
+        }
+    }
 }

@@ -5,10 +5,13 @@ import granary.protocol.crypto.MerkleFrontier;
 import granary.protocol.keys.log.KeyLogPage;
 import granary.protocol.keys.log.ProvenUses;
 import granary.protocol.register.KeyLogHead;
+import granary.protocol.register.ProvenLeaves;
 import granary.protocol.register.ProvenRecords;
 import granary.protocol.register.RecordKey;
 import granary.protocol.register.RecordProof;
 import granary.protocol.state.Seal;
+import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Verifies Merkle proofs of what the register holds. Which key or range a proof is of, and how fresh, is for the caller
@@ -24,6 +27,15 @@ public final class RegisterVerifier {
     /** Checks that these are exactly the leaves of their range. */
     public Verdict<ProvenRecords> records(Verified<Seal> seal, ProvenRecords proven) {
         return Verified.unless(proven.areIn(seal.value().state()) ? null : Fault.BAD_PROOF, proven);
+    }
+
+    /** Checks that the leaves cover all these keys, and returns a proof for each, in their order. */
+    public Verdict<List<RecordProof>> records(Verified<Seal> seal, List<RecordKey> keys, ProvenLeaves proven) {
+        return proven.split(keys, seal.value().state())
+                .<Verdict<List<RecordProof>>>map(each -> new Verified<>(IntStream.range(0, keys.size())
+                        .mapToObj(place -> new RecordProof(keys.get(place), each.get(place), seal.value()))
+                        .toList()))
+                .orElseGet(() -> new Rejected<>(Fault.BAD_PROOF));
     }
 
     /** Checks that the leaf proves the log's head, and that the page is the whole of the one that starts at that index. */

@@ -42,7 +42,6 @@ final class HonestRoots {
                 checkEpoch(from, outcomes.seal().attestation());
             }
             case ClientMessage.Reply reply -> check(from, reply.seal().attestation());
-            case ClientMessage.Leaves leaves -> check(from, leaves.seal().attestation());
             case ClientMessage.KeyUses uses -> check(from, uses.head().seal().attestation());
             default -> {}
         }

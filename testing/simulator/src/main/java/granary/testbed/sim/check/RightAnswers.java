@@ -6,6 +6,7 @@ import granary.protocol.genesis.Signed;
 import granary.protocol.message.ClientMessage;
 import granary.protocol.message.Message;
 import granary.protocol.register.LeafRange;
+import granary.protocol.register.ProvenLeaves;
 import granary.protocol.register.ProvenRecords;
 import granary.protocol.register.RegisterLeaf;
 import granary.protocol.state.Displacement;
@@ -86,6 +87,13 @@ public final class RightAnswers {
                         () -> from + " wrongly calls " + key + " displaced");
             case ClientMessage.Found(long _, Seal seal, ProvenRecords proven) ->
                 checkSame(from, seal.height(), proven.leaves(), model.leaves(proven.range(), seal.height()));
+            case ClientMessage.Leaves(long _, Seal seal, ProvenLeaves proven) ->
+                proven.leaves()
+                        .forEach(each -> checkSame(
+                                from,
+                                seal.height(),
+                                List.of(each.leaf()),
+                                model.leaves(LeafRange.of(each.slot()), seal.height())));
             default -> {}
         }
     }

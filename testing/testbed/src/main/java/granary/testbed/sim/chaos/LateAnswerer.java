@@ -55,7 +55,7 @@ final class LateAnswerer {
             case ChainMessage.Headers _, ChainMessage.Tip _ -> List.of(500);
             case StorageMessage.PiecesAnswer _ -> List.of(60, 2_000);
             case ExecutionMessage.Chunk _ -> List.of(1_000, 2_000, 8_000);
-            case ClientMessage.Reply _ -> List.of(200);
+            case ClientMessage.Found _ -> List.of(200);
             case ClientMessage.IndexReply _ -> List.of(600);
             case ClientMessage.Outcomes _, ClientMessage.Absent _, ClientMessage.Displaced _ ->
                 List.of(500, 700, 2_000);

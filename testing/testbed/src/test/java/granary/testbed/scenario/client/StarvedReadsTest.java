@@ -2,6 +2,13 @@ package granary.testbed.scenario.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import granary.protocol.message.ClientMessage.Reply;
+import granary.protocol.message.ClientMessage.LeavesRequest;
+import granary.client.ClientMachine;
+import granary.client.answer.AccountReading;
+import java.util.Optional;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import granary.client.peer.ExecutorSelector;
 import granary.protocol.genesis.Timing;
 import granary.protocol.message.ClientMessage.Found;
@@ -33,6 +40,17 @@ class StarvedReadsTest {
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 2, 3, 4})
     void everyReadIsAnsweredInHalfAMinute(int liars) {
+        readPast(liars, (account, answer) -> ledger.clientOf(0).account(account, 30_000, answer));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 4})
+    void soAreThoseThatShareARequest(int liars) {
+        var client = world.startClient(0, host -> new ClientMachine(world.keys().verifier(), 0, world.keys().memberSigner(0), host));
+        readPast(liars, (account, answer) -> client.run(() -> client.machine().accountWithOthers(account, 30_000, answer)));
+    }
+
+    private void readPast(int liars, BiConsumer<Integer, Consumer<Optional<AccountReading>>> read) {
         sitOnReads(ExecutorSelector.order(world.genesis(), 0).subList(0, liars).stream()
                 .map(world::node)
                 .toList());
@@ -43,10 +61,8 @@ class StarvedReadsTest {
         for (int second = 0; second < 60; second++) {
             long askedMillis = world.elapsedMillis();
             for (int account = 0; account < 20; account++) {
-                ledger.clientOf(0)
-                        .account(
+                read.accept(
                                 account,
-                                30_000,
                                 answer -> (answer.isPresent() ? waits : unanswered)
                                         .add(world.elapsedMillis() - askedMillis));
             }
@@ -63,7 +79,7 @@ class StarvedReadsTest {
         liars.forEach(SimNode::markFaulty);
         Map<Long, SimMessage> kept = new HashMap<>();
         world.links().drop(envelope -> {
-            if (envelope.message() instanceof Found found) {
+            if (envelope.message() instanceof Reply found) {
                 if (!liars.contains(envelope.from())) {
                     world.after(10, () -> world.links().inject(envelope));
                 } else if (envelope.from().equals(liars.getFirst())) {
@@ -71,10 +87,13 @@ class StarvedReadsTest {
                 }
                 return true;
             }
-            if (envelope.message() instanceof Lookup lookup
-                    && !liars.contains(envelope.to())
-                    && kept.containsKey(lookup.request())) {
-                world.links().inject(kept.remove(lookup.request()));
+            long request = switch (envelope.message()) {
+                case Lookup lookup -> lookup.request();
+                case LeavesRequest shared -> shared.request();
+                default -> -1;
+            };
+            if (!liars.contains(envelope.to()) && kept.containsKey(request)) {
+                world.links().inject(kept.remove(request));
             }
             return false;
         });
