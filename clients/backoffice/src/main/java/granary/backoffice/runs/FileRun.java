@@ -10,6 +10,7 @@ import granary.protocol.keys.log.KeyUse;
 import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionId;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -33,6 +34,8 @@ public final class FileRun {
 
     /** A payment that is to be signed, under this id and with this claim. */
     public record Order(Payment payment, TransactionId id, Claim claim) {}
+
+    private record Item(PaymentKey key, int row, long payer) {}
 
     /** What a look saw. Its owed rows are the only ones that {@link #pay} may sign. */
     public static final class Look {
@@ -111,7 +114,7 @@ public final class FileRun {
      * Pays the rows that the look found owed, and returns how the file then stands. A look with strays pays nothing. Throws
      * a {@link RunStoppedException} if another process gets in the way.
      *
-     * @param sign returns a transaction for each order, with all its signatures but the claim's. Many threads call it at once
+     * @param sign returns a transaction for each order, in any order, with all its signatures but the claim's. Many threads call it at once
      * @param answered is told the uses of each lot of rows
      */
     public RunTally pay(
@@ -220,15 +223,24 @@ public final class FileRun {
             Function<List<Order>, List<Transaction>> sign,
             Consumer<Collection<KeyUse>> answered) {
         List<Integer> items = items(history).orElseThrow(() -> RunStoppedException.overtaken(name));
-        List<Integer> unpaid =
-                history.versions().getLast().unused().stream().map(items::get).toList();
-        if (!areOwed(unpaid, checked)) {
+        RunVersion version = history.versions().getLast();
+        List<Integer> unused = version.unused();
+        if (!areOwed(unused.parallelStream().map(items::get).toList(), checked)) {
             throw RunStoppedException.overtaken(name);
         }
+        // A payer's rows go together, so that they can share signatures.
+        List<Item> unpaid = unused.parallelStream()
+                .map(position -> new Item(
+                        version.items().get(position),
+                        items.get(position),
+                        rows.payment(items.get(position)).from()))
+                .sorted(Comparator.comparingLong(Item::payer))
+                .toList();
         RunHistory after = history.with(log.useSideBySide(
-                history.unused(),
+                unpaid.parallelStream().map(Item::key).toList(),
                 (attempt, start) -> sign.apply(attempt.open().stream()
-                        .map(index -> order(attempt, index, unpaid.get(start + index)))
+                        .map(index ->
+                                order(attempt, index, unpaid.get(start + index).row()))
                         .toList()),
                 uses -> {
                     answered.accept(uses);
@@ -274,7 +286,7 @@ public final class FileRun {
     }
 
     private static List<RowOutcome> standing(RunHistory history, boolean withoutRefusals) {
-        return history.outcomes().stream()
+        return history.outcomes().parallelStream()
                 .filter(outcome -> outcome.isSettled() || !withoutRefusals)
                 .toList();
     }
@@ -294,6 +306,6 @@ public final class FileRun {
     private List<Payment> owedIn(RunTally tally) {
         return tally.cancelled()
                 ? List.of()
-                : tally.owed().stream().map(rows::payment).toList();
+                : tally.owed().parallelStream().map(rows::payment).toList();
     }
 }

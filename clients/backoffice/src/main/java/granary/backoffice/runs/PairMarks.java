@@ -20,15 +20,17 @@ import java.util.Set;
 public record PairMarks(RunLog log, RunKeys names, PaymentKey run, PaymentKey oldRun) {
     /** Takes the pairs that are free, and leaves no trace on the others. */
     void takeFree(List<Payment> payments) {
-        log.mark(pairsOf(payments).stream(), owner());
+        var _ = log.mark(payments.stream().map(names::pair), owner());
     }
 
     /** Takes the pairs that are free, and marks the others as shared. */
     public void takeOrShare(List<Payment> payments) {
-        List<PaymentKey> pairs = pairsOf(payments);
-        log.mark(pairs.stream(), owner());
-        KeyView view = log.view();
-        log.mark(pairs.parallelStream().filter(pair -> isOthers(pair, view)).map(names::shared), owner());
+        List<PaymentKey> doubtful = log.mark(payments.stream().map(names::pair), owner());
+        if (!doubtful.isEmpty()) {
+            KeyView view = log.view();
+            var _ = log.mark(
+                    doubtful.stream().filter(pair -> isOthers(pair, view)).map(names::shared), owner());
+        }
     }
 
     /** Returns a payment whose pair another run has marked. */
@@ -43,10 +45,6 @@ public record PairMarks(RunLog log, RunKeys names, PaymentKey run, PaymentKey ol
 
     Fingerprint owner() {
         return markOf(run);
-    }
-
-    private List<PaymentKey> pairsOf(List<Payment> payments) {
-        return oneForEachPair(payments).parallelStream().map(names::pair).toList();
     }
 
     private static List<Payment> oneForEachPair(List<Payment> payments) {

@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /**
  * All that a view of the key log has of one run.
@@ -58,14 +59,15 @@ record RunHistory(
 
     /** Returns the keys under which the run may still pay. */
     List<PaymentKey> unused() {
-        return last().map(version ->
-                        version.unused().stream().map(version.items()::get).toList())
+        return last().map(version -> version.unused().parallelStream()
+                        .map(version.items()::get)
+                        .toList())
                 .orElse(List.of());
     }
 
     List<RowOutcome> outcomes() {
         List<RowOutcome> standing = outcomesBeforeLast();
-        last().ifPresent(version -> version.outcomes().forEach(standing::add));
+        last().ifPresent(version -> standing.addAll(version.outcomes()));
         return standing;
     }
 
@@ -77,7 +79,7 @@ record RunHistory(
                 standing.removeIf(outcome -> !outcome.isSettled());
             }
             if (number < versions.size() - 1) {
-                versions.get(number).outcomes().forEach(standing::add);
+                standing.addAll(versions.get(number).outcomes());
             }
         }
         return standing;
@@ -86,10 +88,12 @@ record RunHistory(
     /** Returns this history with what its reader has learnt since from receipts. */
     RunHistory with(Map<PaymentKey, KeyUse> learnt) {
         RunVersion last = versions.getLast();
-        var uses = new ArrayList<>(last.uses());
-        last.unused()
-                .forEach(at ->
-                        uses.set(at, Optional.ofNullable(learnt.get(last.items().get(at)))));
+        List<Optional<KeyUse>> uses = IntStream.range(0, last.items().size())
+                .parallel()
+                .mapToObj(at -> last.uses()
+                        .get(at)
+                        .or(() -> Optional.ofNullable(learnt.get(last.items().get(at)))))
+                .toList();
         var later = new RunVersion(last.opening(), last.items(), uses);
         var all = new ArrayList<>(versions);
         all.set(all.size() - 1, later);
@@ -99,6 +103,6 @@ record RunHistory(
                 old,
                 all,
                 cancelled || later.notes().anyMatch(Note.Cancelled.class::isInstance),
-                learnt.values().stream().mapToLong(KeyUse::height).reduce(height, Math::max));
+                learnt.values().parallelStream().mapToLong(KeyUse::height).reduce(height, Math::max));
     }
 }

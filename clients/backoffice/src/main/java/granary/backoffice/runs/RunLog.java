@@ -14,6 +14,7 @@ import granary.protocol.keys.log.KeyUse;
 import granary.protocol.transaction.Transaction;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +25,7 @@ import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -37,6 +39,8 @@ public record RunLog(PaymentKeys keys, Duration timeout) {
     private static final int LOTS_AT_ONCE = 16;
     private static final int MOST_LOTS_AT_ONCE = 128;
     private static final int MARKS_IN_A_NOTE = 8;
+    private static final Comparator<PaymentKey> ORDER =
+            Comparator.comparingLong(PaymentKey::high).thenComparingLong(PaymentKey::low);
 
     /** Returns a view that has all that this process has seen. */
     public KeyView view() {
@@ -122,23 +126,51 @@ public record RunLog(PaymentKeys keys, Duration timeout) {
         return Objects.requireNonNull(write(List.of(note), _ -> {}).get(note.key()));
     }
 
-    /** Returns once every one of the keys is used. Those that were free then have the owner as their fingerprint. */
-    public void mark(Stream<PaymentKey> marks, Fingerprint owner) {
-        List<PaymentKey> free = unused(marks.parallel().distinct(), view());
-        while (!free.isEmpty()) {
-            List<List<PaymentKey>> groups =
-                    free.stream().gather(Gatherers.windowFixed(MARKS_IN_A_NOTE)).toList();
-            var _ = useAll(
-                    groups.stream().map(List::getFirst).toList(),
-                    (attempt, start) -> attempt.signNotes(attempt.open().stream()
-                            .map(index -> {
-                                List<PaymentKey> group = groups.get(start + index);
-                                List<PaymentKey> rest = unused(group.stream().skip(1), attempt.view());
-                                return attempt.note(index, owner, rest, new Note.Other(Bytes.EMPTY));
-                            })
-                            .toList()));
-            free = unused(free.parallelStream(), view());
+    /**
+     * Returns once every one of the keys is used. Those that were free then have the owner as their fingerprint.
+     *
+     * @return the keys that were used already, or of which no receipt shows the owner
+     */
+    public List<PaymentKey> mark(Stream<PaymentKey> marks, Fingerprint owner) {
+        // In this order the cache is quickest, and processes with the same keys make the same notes.
+        List<PaymentKey> sorted = marks.parallel().sorted(ORDER).toList();
+        if (sorted.isEmpty()) {
+            return sorted;
         }
+        KeyView view = view();
+        Map<Boolean, List<PaymentKey>> byUse = IntStream.range(0, sorted.size())
+                .parallel()
+                .filter(place -> place == 0 || !sorted.get(place).equals(sorted.get(place - 1)))
+                .mapToObj(sorted::get)
+                .collect(Collectors.partitioningBy(key -> view.find(key).isPresent()));
+        List<PaymentKey> doubtful = take(Objects.requireNonNull(byUse.get(false)), owner);
+        for (List<PaymentKey> left = doubtful; !left.isEmpty(); ) {
+            left = take(unused(left.parallelStream(), view()), owner);
+        }
+        return Stream.concat(Objects.requireNonNull(byUse.get(true)).stream(), doubtful.stream())
+                .toList();
+    }
+
+    /** Tries once, and returns the keys of each note that did not take them all for the owner. */
+    private List<PaymentKey> take(List<PaymentKey> free, Fingerprint owner) {
+        List<List<PaymentKey>> groups =
+                free.stream().gather(Gatherers.windowFixed(MARKS_IN_A_NOTE)).toList();
+        Map<PaymentKey, KeyUse> uses = useAll(
+                groups.stream().map(List::getFirst).toList(),
+                (attempt, start) -> attempt.signNotes(attempt.open().stream()
+                        .map(index -> {
+                            List<PaymentKey> group = groups.get(start + index);
+                            List<PaymentKey> rest = unused(group.stream().skip(1), attempt.view());
+                            return attempt.note(index, owner, rest, new Note.Other(Bytes.EMPTY));
+                        })
+                        .toList()));
+        return groups.parallelStream()
+                .filter(group -> {
+                    KeyUse use = Objects.requireNonNull(uses.get(group.getFirst()));
+                    return !use.fingerprint().equals(owner) || !use.keys().equals(group);
+                })
+                .flatMap(List::stream)
+                .toList();
     }
 
     private static List<PaymentKey> unused(Stream<PaymentKey> some, KeyView view) {

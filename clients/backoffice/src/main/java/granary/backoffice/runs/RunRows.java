@@ -1,16 +1,13 @@
 package granary.backoffice.runs;
 
 import granary.protocol.keys.Fingerprint;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.Deque;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** The rows of one file, which are matched one to one with a run's outcomes. A row is named by its index in the file. */
 public final class RunRows {
@@ -69,31 +66,31 @@ public final class RunRows {
     /** Payments are matched before refusals, so a row that was refused and then paid counts as paid. */
     Match match(List<RowOutcome> outcomes) {
         List<Optional<RowOutcome>> byRow = new ArrayList<>(Collections.nCopies(size(), Optional.empty()));
-        List<RowOutcome> strays =
-                assign(outcomes.stream().filter(RowOutcome::isSettled).toList(), byRow);
-        var _ = assign(outcomes.stream().filter(one -> !one.isSettled()).toList(), byRow);
-        return new Match(
-                byRow, sorted.stream().filter(row -> byRow.get(row).isEmpty()).toList(), strays);
+        List<RowOutcome> strays = assign(outcomes.parallelStream().filter(RowOutcome::isSettled), byRow);
+        var _ = assign(outcomes.parallelStream().filter(one -> !one.isSettled()), byRow);
+        List<Integer> owed = outcomes.isEmpty()
+                ? sorted
+                : sorted.parallelStream()
+                        .filter(row -> byRow.get(row).isEmpty())
+                        .toList();
+        return new Match(byRow, owed, strays);
     }
 
-    /** Returns the outcomes that are left over. */
-    private List<RowOutcome> assign(List<RowOutcome> outcomes, List<Optional<RowOutcome>> byRow) {
-        if (outcomes.isEmpty()) {
-            return List.of();
-        }
-        Map<Fingerprint, Deque<Integer>> free = HashMap.newHashMap(size());
-        for (int row : sorted) {
-            if (byRow.get(row).isEmpty()) {
-                free.computeIfAbsent(fingerprint(row), _ -> new ArrayDeque<>(1)).add(row);
-            }
-        }
+    /** Goes through the outcomes and the free rows in one order, and returns the outcomes that are left over. */
+    private List<RowOutcome> assign(Stream<RowOutcome> outcomes, List<Optional<RowOutcome>> byRow) {
         var left = new ArrayList<RowOutcome>();
-        for (RowOutcome outcome : outcomes) {
-            Deque<Integer> alike = free.get(outcome.row());
-            if (alike == null || alike.isEmpty()) {
-                left.add(outcome);
+        int place = 0;
+        for (RowOutcome outcome :
+                outcomes.sorted(Comparator.comparing(RowOutcome::row, ORDER)).toList()) {
+            while (place < size()
+                    && (byRow.get(sorted.get(place)).isPresent()
+                            || ORDER.compare(fingerprint(sorted.get(place)), outcome.row()) < 0)) {
+                place++;
+            }
+            if (place < size() && fingerprint(sorted.get(place)).equals(outcome.row())) {
+                byRow.set(sorted.get(place++), Optional.of(outcome));
             } else {
-                byRow.set(alike.remove(), Optional.of(outcome));
+                left.add(outcome);
             }
         }
         return left;

@@ -21,7 +21,7 @@ public record RunTally(
         boolean cancelled,
         long height) {
     public int settled() {
-        return (int) outcomes.stream()
+        return (int) outcomes.parallelStream()
                 .filter(outcome -> outcome.filter(RowOutcome::isSettled).isPresent())
                 .count();
     }

@@ -50,17 +50,20 @@ record RunVersion(Opening opening, List<PaymentKey> items, List<Optional<KeyUse>
     /** Returns the positions of the items that may still be paid. */
     List<Integer> unused() {
         return IntStream.range(0, items.size())
+                .parallel()
                 .filter(position -> uses.get(position).isEmpty())
                 .boxed()
                 .toList();
     }
 
-    Stream<RowOutcome> outcomes() {
-        return uses.stream().flatMap(use -> use.flatMap(RowOutcome::in).stream());
+    List<RowOutcome> outcomes() {
+        return uses.parallelStream()
+                .flatMap(use -> use.flatMap(RowOutcome::in).stream())
+                .toList();
     }
 
-    /** Returns the notes that have withdrawn or cancelled items. */
+    /** Returns the notes that have withdrawn or cancelled items, in no order. */
     Stream<Note> notes() {
-        return uses.stream().flatMap(use -> use.flatMap(Note::in).stream());
+        return uses.parallelStream().flatMap(use -> use.flatMap(Note::in).stream());
     }
 }

@@ -21,6 +21,9 @@ public record CsvRow(long line, char separator, List<String> columns, List<Strin
 
     public long number(String column) {
         String text = text(column);
+        if (text.length() < 16 && SpelledNumbers.isDigits(text)) {
+            return Long.parseLong(text);
+        }
         Matcher whole = WHOLE.matcher(text);
         if (!whole.matches()) {
             throw new MalformedException("%s under \"%s\" is not a whole number of at most 16 digits"

@@ -63,14 +63,14 @@ public record CsvTable(
         Optional<String> lastColumn = Optional.empty();
         try (CSVParser parser = CSVParser.parse(text, format(separator))) {
             for (CSVRecord record : parser) {
-                var row = new CsvRow(
-                        line,
-                        separator,
-                        columns,
-                        record.stream().map(String::strip).toList());
+                var cells = new String[record.size()];
+                int filled = 0;
+                for (int index = 0; index < cells.length; index++) {
+                    cells[index] = record.get(index).strip();
+                    filled += cells[index].isEmpty() ? 0 : 1;
+                }
+                var row = new CsvRow(line, separator, columns, List.of(cells));
                 line = parser.getCurrentLineNumber() + 1;
-                long filled =
-                        row.cells().stream().filter(cell -> !cell.isEmpty()).count();
                 if (filled == 0) {
                     continue;
                 }

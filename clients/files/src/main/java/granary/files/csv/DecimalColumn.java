@@ -31,9 +31,10 @@ final class DecimalColumn {
     /** The row must be sound, so that its cell is a number or empty. */
     void add(CsvRow row) {
         var cell = new Cell(row.line(), row.text(name));
-        if (SpelledNumbers.isAmbiguous(cell.text)) {
+        boolean isMarked = !SpelledNumbers.isDigits(cell.text);
+        if (isMarked && SpelledNumbers.isAmbiguous(cell.text)) {
             ambiguous.add(cell);
-        } else if (CONTRARY.matcher(cell.text).matches()) {
+        } else if (isMarked && CONTRARY.matcher(cell.text).matches()) {
             contrary = contrary.or(() -> Optional.of(cell));
         } else if (SMALL_WHOLE.matcher(cell.text).matches()) {
             smallWhole = smallWhole.or(() -> Optional.of(cell));

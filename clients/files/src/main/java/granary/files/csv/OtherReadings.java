@@ -34,7 +34,6 @@ record OtherReadings(List<String> required, Function<CsvRow, ?> parse) {
     private static final Pattern MARK = Pattern.compile("[.,'\u2019\\h]");
     private static final Pattern CENTS = Pattern.compile("[.,][0-9]{1,2}$");
     private static final Pattern INDIAN_AMOUNT = Pattern.compile("[1-9][0-9]?(,[0-9]{2}){1,9},[0-9]{3}(\\.[0-9]+)?");
-    private static final Pattern DIGITS = Pattern.compile("[0-9]+");
     private static final Pattern LAST_ZEROS = Pattern.compile("(?<=[0-9])0{1,30}$");
 
     /** An IBAN is printed in at most this many groups, and an amount in fewer. */
@@ -105,6 +104,11 @@ record OtherReadings(List<String> required, Function<CsvRow, ?> parse) {
         CsvRow other = row;
         // Each comma more that belongs to the number takes one more cell.
         for (int next = index + 1; index >= 0 && next < Math.min(row.cells().size(), index + 10); next++) {
+            String cell = row.cells().get(next);
+            if (cell.isEmpty() || Character.isLetter(cell.charAt(0))) {
+                // No amount has that after a comma.
+                return;
+            }
             other = other.joinedAfter(index);
             String number = withoutSpaces(other.cells().get(index));
             if (mayBeTheAmount(number, other, index)
@@ -148,7 +152,7 @@ record OtherReadings(List<String> required, Function<CsvRow, ?> parse) {
 
     /** Whether it has decimals or grouped thousands, in any spelling that an amount may have. */
     private static boolean isMarkedNumber(String number) {
-        return !DIGITS.matcher(number).matches()
+        return !SpelledNumbers.isDigits(number)
                 && (SpelledNumbers.isNumber(number)
                         || INDIAN_AMOUNT.matcher(number).matches());
     }

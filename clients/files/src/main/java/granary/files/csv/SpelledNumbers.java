@@ -21,6 +21,9 @@ final class SpelledNumbers {
      * @param pointIsDecimal true where commas separate the cells, and {@link DecimalColumn} then has the last word
      */
     static String plain(String text, boolean pointIsDecimal) {
+        if (isDigits(text)) {
+            return text;
+        }
         if (isAmbiguous(text) && !(pointIsDecimal && text.contains("."))) {
             throw new MalformedException("%s. Write %s or 0%s"
                     .formatted(bothReadings(text), text.replaceAll("[.,]", ""), text.replace(',', '.')));
@@ -30,6 +33,16 @@ final class SpelledNumbers {
         }
         Matcher grouped = GROUPED.matcher(text);
         return grouped.matches() ? text.replace(grouped.group(1), "").replace(',', '.') : text;
+    }
+
+    /** Most cells are bare digits, and this spares them the patterns. */
+    static boolean isDigits(String text) {
+        for (int index = 0; index < text.length(); index++) {
+            if (text.charAt(index) < '0' || text.charAt(index) > '9') {
+                return false;
+            }
+        }
+        return !text.isEmpty();
     }
 
     static boolean isNumber(String text) {

@@ -3,6 +3,7 @@ package granary.client.submit;
 import granary.client.answer.Answer;
 import granary.client.peer.LedgerClock;
 import granary.client.submit.PendingTransaction.Caller;
+import granary.protocol.batch.BatchBytes;
 import granary.protocol.genesis.Timing;
 import granary.protocol.keys.Claim;
 import granary.protocol.port.Clock;
@@ -100,7 +101,7 @@ public final class EarlyTransactions {
 
     /** The transaction counts beside the window until it has its answer, or the seals show that it is due. */
     private Caller besideWindow(Caller caller, long dueMillis) {
-        var room = new Beside(dueMillis, besideSoFar++, SendWindow.weightOf(caller.transaction()));
+        var room = new Beside(dueMillis, besideSoFar++, BatchBytes.weightOf(caller.transaction()));
         beside.add(room);
         window.countBeside(room.weight);
         return new Caller(caller.transaction(), caller.deadlineMillis(), answer -> {

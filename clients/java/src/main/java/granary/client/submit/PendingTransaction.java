@@ -2,6 +2,7 @@ package granary.client.submit;
 
 import granary.client.answer.Answer;
 import granary.client.outcome.OutcomeQuery;
+import granary.protocol.batch.BatchBytes;
 import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionKey;
 import java.util.ArrayList;
@@ -21,7 +22,7 @@ public final class PendingTransaction extends OutcomeQuery {
     PendingTransaction(Transaction transaction, Parcel parcel) {
         this.transaction = transaction;
         this.parcel = parcel;
-        weight = SendWindow.weightOf(transaction);
+        weight = BatchBytes.weightOf(transaction);
     }
 
     @Override

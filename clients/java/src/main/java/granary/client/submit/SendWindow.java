@@ -1,14 +1,11 @@
 package granary.client.submit;
 
 import granary.client.peer.LedgerClock;
-import granary.protocol.batch.BatchBytes;
-import granary.protocol.certificate.BatchHeader;
 import granary.protocol.chain.Block;
 import granary.protocol.chain.BlockBudget;
 import granary.protocol.genesis.Epoch;
 import granary.protocol.limit.TokenBucket;
 import granary.protocol.port.Clock;
-import granary.protocol.transaction.Transaction;
 
 /**
  * Limits the weight of the transactions in flight, as the client's flow control. The limit is the depth of the member's
@@ -137,10 +134,5 @@ public final class SendWindow {
             answeredInPeriod = 0;
             period = current;
         }
-    }
-
-    static int weightOf(Transaction transaction) {
-        int byLength = Math.ceilDiv(BatchBytes.lengthOf(transaction.bytes()), BatchHeader.BYTES_PER_UNIT);
-        return Math.max(byLength, BatchBytes.workOf(transaction));
     }
 }

@@ -3,6 +3,7 @@ package granary.client.submit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import granary.client.SampleGenesis;
+import granary.protocol.batch.BatchBytes;
 import granary.protocol.crypto.Signer;
 import granary.protocol.genesis.Capacity;
 import granary.protocol.genesis.Genesis;
@@ -132,7 +133,7 @@ class SendWindowTest implements Clock {
 
     private void save(int member, long atMillis) {
         SendWindow window = windows.get(member);
-        IntStream.range(0, PARCEL).forEach(_ -> window.remove(SendWindow.weightOf(TRANSFER), true));
+        IntStream.range(0, PARCEL).forEach(_ -> window.remove(BatchBytes.weightOf(TRANSFER), true));
         saved[member] += PARCEL;
         longestWaitMillis = Math.max(longestWaitMillis, nowMillis - atMillis);
     }
@@ -143,7 +144,7 @@ class SendWindowTest implements Clock {
         while (waitingThousandths[member] >= PARCEL * 1000 && !window.isFull(false)) {
             waitingThousandths[member] -= PARCEL * 1000;
             sentMillis.get(member).add(nowMillis);
-            IntStream.range(0, PARCEL).forEach(_ -> window.add(SendWindow.weightOf(TRANSFER)));
+            IntStream.range(0, PARCEL).forEach(_ -> window.add(BatchBytes.weightOf(TRANSFER)));
         }
     }
 }

@@ -4,8 +4,8 @@ import granary.client.answer.Answer;
 import granary.client.sign.ClaimSigner;
 import granary.client.trade.TradeException;
 import granary.protocol.batch.BatchBytes;
-import granary.protocol.certificate.BatchHeader;
 import granary.protocol.crypto.Hash;
+import granary.protocol.crypto.Signer;
 import granary.protocol.keys.Claim;
 import granary.protocol.keys.PaymentKey;
 import granary.protocol.keys.log.KeyUse;
@@ -28,6 +28,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 
@@ -37,7 +38,9 @@ final class KeyedCall {
     private static final long REVIEW_MILLIS = 250;
 
     /** With fewer claims under each, the further signatures would cost more than the shorter paths save. */
-    private static final int MIN_CLAIMS_PER_SIGNATURE = 32;
+    private static final int FEWEST_CLAIMS = 4;
+
+    private static final int FEWEST_CLAIMS_FOR_A_DEVICE = 32;
 
     private final KeyLedger ledger;
     private final Claimant claimant;
@@ -178,32 +181,31 @@ final class KeyedCall {
                 .toList();
     }
 
-    /** Several claims share a signature as they are, so they wait for no other call's. */
+    /** Several claims share a signature as they are, so they wait for no other call's. Each goes under a tree whose path it has room for. */
     private List<Transaction> signClaims(List<Transaction> signed) {
-        Iterator<Authorisation> authorisations = signed.stream()
-                .map(transaction -> transaction.key().bodyHash())
-                .gather(Gatherers.windowFixed(claimsPerSignature(signed)))
-                .flatMap(
-                        hashes -> Authorisation.signClaims(
-                                claimant.genesis(), TimedSigning.within(claimant.memberKey(), timeLeft), hashes)
-                                .stream())
-                .toList()
-                .iterator();
-        return signed.stream()
-                .map(transaction -> transaction.withClaimAuthorisation(authorisations.next()))
-                .toList();
+        Signer memberKey = TimedSigning.within(claimant.memberKey(), timeLeft);
+        Map<Integer, List<Integer>> placesByTree = IntStream.range(0, signed.size())
+                .boxed()
+                .collect(Collectors.groupingBy(place -> claimsPerSignature(signed.get(place))));
+        var complete = new Transaction[signed.size()];
+        placesByTree.forEach((claims, all) -> all.stream()
+                .gather(Gatherers.windowFixed(claims))
+                .forEach(places -> {
+                    List<Hash> hashes = places.stream()
+                            .map(place -> signed.get(place).key().bodyHash())
+                            .toList();
+                    Iterator<Authorisation> next = Authorisation.signClaims(claimant.genesis(), memberKey, hashes)
+                            .iterator();
+                    places.forEach(place -> complete[place] = signed.get(place).withClaimAuthorisation(next.next()));
+                }));
+        return List.of(complete);
     }
 
-    /** The path of the largest tree takes a plain transfer just over one unit of weight, where a smaller tree's does not. */
-    private static int claimsPerSignature(List<Transaction> signed) {
-        int longest = signed.stream()
-                .mapToInt(transaction -> BatchBytes.lengthOf(transaction.bytes()))
-                .max()
-                .orElseThrow();
-        int fitting = 1 << Math.max(0, (BatchHeader.BYTES_PER_UNIT - longest) / Hash.BYTES);
-        return fitting < MIN_CLAIMS_PER_SIGNATURE
-                ? Authorisation.MAX_BODIES
-                : Math.min(fitting, Authorisation.MAX_BODIES);
+    /** Returns the largest tree whose path adds nothing to the transaction's weight, unless that takes too many signatures. */
+    private int claimsPerSignature(Transaction transaction) {
+        int fitting = Authorisation.bodiesWithPathsOf(BatchBytes.roomIn(transaction));
+        int fewest = claimant.memberKey().mayStall() ? FEWEST_CLAIMS_FOR_A_DEVICE : FEWEST_CLAIMS;
+        return fitting < fewest ? Authorisation.MAX_BODIES : fitting;
     }
 
     /**

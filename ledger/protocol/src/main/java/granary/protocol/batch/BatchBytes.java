@@ -1,9 +1,11 @@
 package granary.protocol.batch;
 
+import granary.protocol.certificate.BatchHeader;
 import granary.protocol.codec.Bytes;
 import granary.protocol.codec.LayoutReader;
 import granary.protocol.codec.LayoutWriter;
 import granary.protocol.keys.Claim;
+import granary.protocol.transaction.Authorisation;
 import granary.protocol.transaction.Operation;
 import granary.protocol.transaction.Ticket;
 import granary.protocol.transaction.Transaction;
@@ -26,6 +28,22 @@ public final class BatchBytes {
     /** What a transaction adds to a batch's length. */
     public static int lengthOf(Bytes transaction) {
         return LENGTH_BYTES + transaction.length();
+    }
+
+    /** Returns the units that a transaction would weigh by itself. */
+    public static int weightOf(Transaction transaction) {
+        return Math.max(Math.ceilDiv(lengthOf(transaction.bytes()), BatchHeader.BYTES_PER_UNIT), workOf(transaction));
+    }
+
+    /** Returns how many bytes longer a transaction could be, and weigh the same. */
+    public static int roomIn(Transaction transaction) {
+        return weightOf(transaction) * BatchHeader.BYTES_PER_UNIT - lengthOf(transaction.bytes());
+    }
+
+    /** Returns how many bytes of paths a body with a claim has room for in one unit, which is negative if it weighs more. */
+    public static int roomIn(TransactionBody body) {
+        int signatures = (body.signers().size() + 1) * Authorisation.encodedBytes(0, 1);
+        return BatchHeader.BYTES_PER_UNIT - LENGTH_BYTES - body.encode().length - signatures;
     }
 
     /**

@@ -64,6 +64,11 @@ public record Authorisation(Signature signature, int index, int bodies, MerklePa
         return Signature.BYTES + 3 + siblings * Hash.BYTES;
     }
 
+    /** Returns how many bodies may share a signature if no path is to take more bytes than this. */
+    public static int bodiesWithPathsOf(int bytes) {
+        return 1 << Math.clamp(bytes / Hash.BYTES, 0, Integer.numberOfTrailingZeros(MAX_BODIES));
+    }
+
     public static Authorisation read(LayoutReader in) {
         return new Authorisation(Signature.read(in), in.u8(), in.u8(), MerklePath.read(in));
     }

@@ -5,7 +5,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 
-/** Collects every mistake in a payment file, so that the user can correct them all at once. */
+/** Collects every mistake in a payment file, so that the user can correct them all at once. It is thread-safe. */
 final class FileProblems implements RowErrors {
     /** Line 0 stands for the file as a whole. */
     record Problem(long line, String problem) {
@@ -18,15 +18,15 @@ final class FileProblems implements RowErrors {
     private final List<Problem> found = new ArrayList<>();
 
     @Override
-    public void add(long line, String problem) {
+    public synchronized void add(long line, String problem) {
         found.add(new Problem(line, problem));
     }
 
-    boolean isEmpty() {
+    synchronized boolean isEmpty() {
         return found.isEmpty();
     }
 
-    List<Problem> byLine() {
+    synchronized List<Problem> byLine() {
         return found.stream().sorted(Comparator.comparingLong(Problem::line)).toList();
     }
 }

@@ -18,8 +18,10 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 
@@ -30,13 +32,20 @@ public final class PaymentCsv {
     private static final CsvTable TABLE = new CsvTable(
             List.of("from", "to", "amount", "asset"), List.of("reference", "memo"), List.of("amount"), 64, true);
 
+    private record Unit(AssetId asset, int scale) {}
+
     private PaymentCsv() {}
 
     /** Returns the rows that are sound. {@code scales} throws a {@link TradeException} for an asset that is unknown. */
     static List<PaymentRow> read(
             Path file, ControlTotals totals, ToIntFunction<AssetId> scales, FileProblems problems) {
         var rows = new ArrayList<PaymentRow>();
-        Optional<String> unended = TABLE.read(file, problems, cells -> row(cells, scales), (_, row) -> rows.add(row));
+        var units = new HashMap<String, Unit>();
+        Function<String, Unit> unitOf = name -> units.computeIfAbsent(name, _ -> {
+            AssetId asset = MalformedException.naming("asset", () -> AssetId.parse(name));
+            return new Unit(asset, scales.applyAsInt(asset));
+        });
+        Optional<String> unended = TABLE.read(file, problems, cells -> row(cells, unitOf), (_, row) -> rows.add(row));
         if (rows.isEmpty() && problems.isEmpty()) {
             problems.add(0, "the file has no payments");
         }
@@ -65,20 +74,22 @@ public final class PaymentCsv {
         return rows;
     }
 
-    private static PaymentRow row(CsvRow cells, ToIntFunction<AssetId> scales) {
+    private static PaymentRow row(CsvRow cells, Function<String, Unit> unitOf) {
         long from = cells.number("from");
         long to = cells.number("to");
         MalformedException.require(from != to, "an account cannot pay itself");
-        AssetId asset = MalformedException.naming("asset", () -> AssetId.parse(cells.text("asset")));
-        int scale = scales.applyAsInt(asset);
-        long amount = Amounts.parse(cells.decimal("amount"), scale);
+        Unit unit = unitOf.apply(cells.text("asset"));
+        long amount = Amounts.parse(cells.decimal("amount"), unit.scale);
         String reference = References.require(cells.text("reference"));
         byte[] memo = cells.text("memo").getBytes(StandardCharsets.UTF_8);
         MalformedException.require(memo.length <= MAX_MEMO_BYTES, "a memo has at most 1000 bytes");
         return new PaymentRow(
                 cells.line(),
-                new Payment(new Operation.Transfer(from, to, amount), reference, Bytes.wrap(memo)),
-                asset,
-                scale);
+                new Payment(
+                        new Operation.Transfer(from, to, amount),
+                        reference,
+                        memo.length == 0 ? Bytes.EMPTY : Bytes.wrap(memo)),
+                unit.asset,
+                unit.scale);
     }
 }

@@ -12,10 +12,11 @@ import granary.client.trade.ProofBundle;
 import granary.client.trade.TradeException;
 import granary.protocol.crypto.Signer;
 import granary.protocol.register.Account;
+import granary.protocol.register.Asset;
 import granary.protocol.transaction.AssetId;
 import java.math.BigInteger;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -23,13 +24,15 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Validates payment rows against the ledger's current state, and finds the keys that will sign them. */
 final class RowValidator {
-    /** A row that passed, with its payer's keys, and its route if the payee holds another bank's money. */
-    record ValidatedRow(Payment payment, List<Signer> signers, Optional<Route> route) {}
+    /** The keys of each payer, and the route of each payment whose payee holds another bank's money. */
+    record Validated(Map<Long, List<Signer>> signersByPayer, Map<Payment, Route> routes) {}
 
     private final GranaryClient client;
     private final Duration timeout;
@@ -46,35 +49,34 @@ final class RowValidator {
     }
 
     /** Validates the rows. The result may be paid only if no problem was added. */
-    List<ValidatedRow> validate(List<PaymentRow> rows, PaymentRouter router, FileProblems problems) {
+    Validated validate(List<PaymentRow> rows, PaymentRouter router, FileProblems problems) {
         Map<Long, Account> accounts = accountsOf(rows, client, timeout);
-        ProofBundle assets = assets();
-        Map<Long, List<PaymentRow>> byPayer = rows.stream()
-                .filter(row -> isSound(row, accounts, assets, problems))
+        Map<Long, List<PaymentRow>> byPayer = sound(rows, accounts, problems).stream()
                 .collect(Collectors.groupingBy(row -> row.payment().from(), LinkedHashMap::new, Collectors.toList()));
-        Map<Long, List<Signer>> signersByPayer = byPayer.keySet().parallelStream()
-                .collect(Collectors.toConcurrentMap(
-                        number -> number, number -> wallet.signersFor(Objects.requireNonNull(accounts.get(number)))));
-        var validated = new ArrayList<ValidatedRow>(rows.size());
-        byPayer.forEach((number, owed) -> {
-            Account payer = Objects.requireNonNull(accounts.get(number));
+        var signersByPayer = new ConcurrentHashMap<Long, List<Signer>>();
+        List.copyOf(byPayer.values()).parallelStream().forEach(owed -> {
+            Account payer = Objects.requireNonNull(
+                    accounts.get(owed.getFirst().payment().from()));
             requireFunds(payer, owed, problems);
-            List<Signer> signers = Objects.requireNonNull(signersByPayer.get(number));
+            List<Signer> signers = wallet.signersFor(payer);
             requireEnough(signers, payer, owed.getFirst(), problems);
-            for (PaymentRow row : owed) {
-                AssetId wanted =
-                        Objects.requireNonNull(accounts.get(row.payment().to())).asset();
-                validated.add(new ValidatedRow(row.payment(), signers, route(row, wanted, router, problems)));
-            }
+            signersByPayer.put(payer.number(), signers);
         });
-        return validated;
+        Function<PaymentRow, AssetId> wanted =
+                row -> Objects.requireNonNull(accounts.get(row.payment().to())).asset();
+        var routes = new HashMap<Payment, Route>();
+        List.copyOf(byPayer.values()).parallelStream()
+                .flatMap(List::stream)
+                .filter(row -> !wanted.apply(row).equals(row.asset()))
+                .toList()
+                .forEach(row -> route(row, wanted.apply(row), router, problems)
+                        .ifPresent(route -> routes.put(row.payment(), route)));
+        return new Validated(signersByPayer, routes);
     }
 
     /** Makes only the checks that do not depend on how much of the file has been paid already. */
     void validateAccounts(List<PaymentRow> rows, FileProblems problems) {
-        Map<Long, Account> accounts = accountsOf(rows, client, timeout);
-        ProofBundle assets = assets();
-        rows.forEach(row -> isSound(row, accounts, assets, problems));
+        var _ = sound(rows, accountsOf(rows, client, timeout), problems);
     }
 
     /** Checks rows that no route can carry. An account is named once for each asset, however many rows have it wrong. */
@@ -101,8 +103,15 @@ final class RowValidator {
                 : "account %d holds %s, not %s".formatted(number, account.asset(), row.asset());
     }
 
-    private ProofBundle assets() {
-        return ProofBundle.from(client.epoch().genesis(), client, timeout);
+    private List<PaymentRow> sound(List<PaymentRow> rows, Map<Long, Account> accounts, FileProblems problems) {
+        ProofBundle records = ProofBundle.from(client.epoch().genesis(), client, timeout);
+        Map<AssetId, Asset> assets = accounts.values().stream()
+                .map(Account::asset)
+                .distinct()
+                .collect(Collectors.toMap(id -> id, records::asset));
+        return rows.parallelStream()
+                .filter(row -> isSound(row, accounts, assets, problems))
+                .toList();
     }
 
     private static Map<Long, Account> accountsOf(List<PaymentRow> rows, GranaryClient client, Duration timeout) {
@@ -120,7 +129,7 @@ final class RowValidator {
     }
 
     private static boolean isSound(
-            PaymentRow row, Map<Long, Account> accounts, ProofBundle assets, FileProblems problems) {
+            PaymentRow row, Map<Long, Account> accounts, Map<AssetId, Asset> assets, FileProblems problems) {
         boolean sound = true;
         for (long number : List.of(row.payment().from(), row.payment().to())) {
             Account account = accounts.get(number);
@@ -133,7 +142,7 @@ final class RowValidator {
             } else {
                 Optional<String> obstacle = number == row.payment().from()
                         ? account.whyCannotPay()
-                        : account.whyCannotBePaid(assets.asset(account.asset()));
+                        : account.whyCannotBePaid(Objects.requireNonNull(assets.get(account.asset())));
                 if (obstacle.isEmpty()) {
                     continue;
                 }
@@ -147,7 +156,7 @@ final class RowValidator {
     private static Optional<Route> route(PaymentRow row, AssetId wanted, PaymentRouter router, FileProblems problems) {
         try {
             Optional<Route> route = router.admit(row.payment().transfer(), row.asset(), wanted);
-            if (route.isEmpty() && !wanted.equals(row.asset())) {
+            if (route.isEmpty()) {
                 problems.add(row.line(), RouteTable.advice(row.asset(), wanted));
             }
             return route;

@@ -94,6 +94,7 @@ record RunReport(String run, List<PaymentRow> rows, RunTally tally, int settledB
 
     private List<Refusal> refusals() {
         return IntStream.range(0, rows.size())
+                .parallel()
                 .boxed()
                 .flatMap(index -> tally
                         .outcomes()

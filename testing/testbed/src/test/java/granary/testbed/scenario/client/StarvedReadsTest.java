@@ -2,17 +2,13 @@ package granary.testbed.scenario.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import granary.protocol.message.ClientMessage.Reply;
-import granary.protocol.message.ClientMessage.LeavesRequest;
 import granary.client.ClientMachine;
 import granary.client.answer.AccountReading;
-import java.util.Optional;
-import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 import granary.client.peer.ExecutorSelector;
 import granary.protocol.genesis.Timing;
-import granary.protocol.message.ClientMessage.Found;
+import granary.protocol.message.ClientMessage.LeavesRequest;
 import granary.protocol.message.ClientMessage.Lookup;
+import granary.protocol.message.ClientMessage.Reply;
 import granary.testbed.sim.NetworkSize;
 import granary.testbed.sim.SimMessage;
 import granary.testbed.sim.SimNode;
@@ -23,6 +19,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -46,8 +45,13 @@ class StarvedReadsTest {
     @ParameterizedTest
     @ValueSource(ints = {1, 4})
     void soAreThoseThatShareARequest(int liars) {
-        var client = world.startClient(0, host -> new ClientMachine(world.keys().verifier(), 0, world.keys().memberSigner(0), host));
-        readPast(liars, (account, answer) -> client.run(() -> client.machine().accountWithOthers(account, 30_000, answer)));
+        var client = world.startClient(
+                0,
+                host -> new ClientMachine(
+                        world.keys().verifier(), 0, world.keys().memberSigner(0), host));
+        readPast(
+                liars,
+                (account, answer) -> client.run(() -> client.machine().accountWithOthers(account, 30_000, answer)));
     }
 
     private void readPast(int liars, BiConsumer<Integer, Consumer<Optional<AccountReading>>> read) {
@@ -62,9 +66,8 @@ class StarvedReadsTest {
             long askedMillis = world.elapsedMillis();
             for (int account = 0; account < 20; account++) {
                 read.accept(
-                                account,
-                                answer -> (answer.isPresent() ? waits : unanswered)
-                                        .add(world.elapsedMillis() - askedMillis));
+                        account,
+                        answer -> (answer.isPresent() ? waits : unanswered).add(world.elapsedMillis() - askedMillis));
             }
             world.runFor(1000);
         }
