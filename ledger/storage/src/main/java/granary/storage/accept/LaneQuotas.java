@@ -64,6 +64,9 @@ public final class LaneQuotas {
         final Map<BatchKey, Unordered> unordered = new HashMap<>();
         final TokenBucket thinBatches;
 
+        /** What a member may still add once more than a send window of its batches waits. */
+        final TokenBucket beyondWindow;
+
         /** What the reservations of the lane's members yield in a receipt deadline. */
         final long reservedWeight;
 
@@ -88,6 +91,7 @@ public final class LaneQuotas {
             // A lane may send one thin batch a tick, and a fifth more so that delayed batches can catch up.
             long perSecond = Math.ceilDiv(1200, epoch.timing().tickMillis());
             thinBatches = new TokenBucket(perSecond, StorageMessage.MAX_OFFERED, nowMillis);
+            beyondWindow = new TokenBucket(Math.max(1, reservedPerSecond(epoch, lane)), 0, nowMillis);
         }
 
         void release(BatchKey key) {
@@ -130,10 +134,24 @@ public final class LaneQuotas {
         long nowMillis = clock.steadyMillis();
         return quota.unordered.size() < epoch.capacity().scaled(MAX_UNORDERED)
                 && !isSuspended(header.disperser())
-                && (!isThin(header) || quota.thinBatches.waitMillis(nowMillis) == 0);
+                && (!isThin(header) || quota.thinBatches.waitMillis(nowMillis) == 0)
+                && (!isBeyondWindow(header) || quota.beyondWindow.waitMillis(nowMillis) == 0);
+    }
+
+    /**
+     * A client never has more than a block's weight in flight, besides what this node may not yet know to be ordered. Anything more comes in only at the
+     * member's reserved rate, so that a flood cannot fill its quota at once. See journal/onset.md.
+     */
+    private boolean isBeyondWindow(BatchHeader header) {
+        Quota quota = of(header.disperser());
+        return header.disperser() instanceof MemberId
+                && quota.unorderedWeight >= Block.maxWeight(epoch.capacity()) + quota.recentWeight;
     }
 
     void charge(BatchKey key, BatchHeader header) {
+        if (isBeyondWindow(header)) {
+            of(header.disperser()).beyondWindow.spend(header.weight(), clock.steadyMillis());
+        }
         count(key, header);
         of(header.disperser()).sendingUntilMillis =
                 clock.steadyMillis() + epoch.timing().receiptDeadlineMillis();
