@@ -38,6 +38,7 @@ final class Incarnation implements Executor, Clock, Workers {
     private static final Logger LOG = LoggerFactory.getLogger(Incarnation.class);
 
     private static final long TURN_NANOS = 1_000_000;
+    private static final long LONGEST_TURN_NANOS = 100 * TURN_NANOS;
 
     /** A crowded machine splits only work that is this many times as large. One core would not keep up with such blocks. */
     private static final int CROWDED_SPLIT_FACTOR = 3;
@@ -48,6 +49,9 @@ final class Incarnation implements Executor, Clock, Workers {
     private final Queue<Runnable> mailbox = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean draining = new AtomicBoolean();
     private final AtomicBoolean over = new AtomicBoolean();
+
+    /** Since when the mailbox has waited for its turn. Only the thread that has set {@link #draining} writes it. */
+    private long dueNanos;
 
     /** The loop outlives the machine, so it holds only the timers' keys. An event may refer to a whole ledger. */
     private final Map<Object, Runnable> timedEvents = new ConcurrentHashMap<>();
@@ -115,6 +119,7 @@ final class Incarnation implements Executor, Clock, Workers {
         mailbox.add(event);
         if (draining.compareAndSet(false, true)) {
             try {
+                dueNanos = System.nanoTime();
                 loop.execute(this::drain);
             } catch (RejectedExecutionException shutDown) {
                 end();
@@ -183,10 +188,12 @@ final class Incarnation implements Executor, Clock, Workers {
 
     /**
      * Netty would run tasks for up to a second before it looked at a socket or a timer, so the mailbox yields after
-     * each time slice.
+     * each time slice. It keeps the loop for as long as it had to wait, or a flood of new input would hold up the
+     * end of a sync for many rounds.
      */
     private void drain() {
-        long endNanos = System.nanoTime() + TURN_NANOS;
+        long nowNanos = System.nanoTime();
+        long endNanos = nowNanos + Math.clamp(nowNanos - dueNanos, TURN_NANOS, LONGEST_TURN_NANOS);
         for (Runnable event = mailbox.poll(); event != null; event = mailbox.poll()) {
             attempt(event);
             if (System.nanoTime() - endNanos > 0) {
@@ -195,6 +202,7 @@ final class Incarnation implements Executor, Clock, Workers {
         }
         draining.set(false);
         if (!mailbox.isEmpty() && draining.compareAndSet(false, true)) {
+            dueNanos = System.nanoTime();
             var _ = loop.schedule(this::drain, 0, TimeUnit.NANOSECONDS);
         }
     }
