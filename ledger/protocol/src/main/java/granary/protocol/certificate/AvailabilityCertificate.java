@@ -122,6 +122,31 @@ public record AvailabilityCertificate(List<SignedHeader> batches, List<Hash> oth
                 .toList();
     }
 
+    public int signatures() {
+        return groups.stream().mapToInt(group -> group.holders().count()).sum();
+    }
+
+    /** Returns a certificate of that one batch, from the acknowledgements that name it. It is valid if this one is. */
+    public AvailabilityCertificate paredTo(SignedHeader batch) {
+        int place = batches.indexOf(batch);
+        List<Group> naming =
+                groups.stream().filter(group -> group.names().contains(place)).toList();
+        List<Integer> kept = Stream.concat(Stream.of(place), naming.stream().flatMap(group -> group.names().stream()))
+                .distinct()
+                .toList();
+        return new AvailabilityCertificate(
+                List.of(batch),
+                kept.stream().skip(1).map(this::idAt).toList(),
+                naming.stream()
+                        .map(group -> new Group(
+                                group.names().stream().map(kept::indexOf).toList(), group.holders()))
+                        .toList());
+    }
+
+    private Hash idAt(int place) {
+        return place < batches.size() ? batches.get(place).header().id() : others.get(place - batches.size());
+    }
+
     /** Returns each batch with the holders that the certificate says have acknowledged it. */
     public List<CertifiedBatch> certified() {
         var holders = new ArrayList<BitSet>();

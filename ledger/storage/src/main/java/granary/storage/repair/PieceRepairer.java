@@ -3,6 +3,8 @@ package granary.storage.repair;
 import static java.util.Objects.requireNonNull;
 
 import granary.protocol.batch.Piece;
+import granary.protocol.certificate.AvailabilityCertificate;
+import granary.protocol.verify.Verifier;
 import granary.protocol.certificate.BatchHeader;
 import granary.protocol.certificate.CertifiedBatch;
 import granary.protocol.crypto.Hash;
@@ -63,6 +65,15 @@ public final class PieceRepairer {
         CertifiedBatch batch() {
             return item.batch();
         }
+
+        boolean isCertified(Verifier verifier) {
+            AvailabilityCertificate unchecked = item.unchecked();
+            return unchecked == null
+                    || verifier.at(batch().header().epochNumber())
+                            .storage()
+                            .certificate(unchecked)
+                            .holds();
+        }
     }
 
     private final Host host;
@@ -81,7 +92,7 @@ public final class PieceRepairer {
     private final BackgroundPace background;
     private final Map<Hash, Repair> repairs = new HashMap<>();
     /** The batches that are to be asked for together, once this event has ended. */
-    private final List<CertifiedBatch> unasked = new ArrayList<>();
+    private final List<Repair> unasked = new ArrayList<>();
 
     private NodeIdentity identity;
     private long bytesInRepair;
@@ -257,9 +268,9 @@ public final class PieceRepairer {
         bytesInRepair += repair.bytes;
         if (copier.canCopy(batch.header())) {
             copier.copy(
-                    batch.header(), copied -> copied.ifPresentOrElse(own -> keepCopy(repair, own), () -> fetch(batch)));
+                    batch.header(), copied -> copied.ifPresentOrElse(own -> keepCopy(repair, own), () -> fetch(repair)));
         } else {
-            fetch(batch);
+            fetch(repair);
         }
     }
 
@@ -270,19 +281,53 @@ public final class PieceRepairer {
         keep(List.of(repair), List.of(RebuiltPiece.own(header, own)));
     }
 
-    private void fetch(CertifiedBatch batch) {
-        rate.charge(batch.header().length(), missing.size() > BULK_PIECES);
-        unasked.add(batch);
+    private void fetch(Repair repair) {
+        rate.charge(repair.batch().header().length(), missing.size() > BULK_PIECES);
+        unasked.add(repair);
         if (unasked.size() == 1) {
             host.clock().after(0, () -> {
-                List<CertifiedBatch> wave = List.copyOf(unasked);
+                List<Repair> wave = List.copyOf(unasked);
                 unasked.clear();
-                if (readiness.isLost()) {
-                    fetcher.fetchAll(wave, this::rebuild);
-                } else {
-                    fetcher.fetchAllUnhurried(wave, this::rebuild);
-                }
+                fetchIfCertified(wave);
             });
+        }
+    }
+
+    private void fetchIfCertified(List<Repair> wave) {
+        if (wave.stream().allMatch(repair -> repair.item.unchecked() == null)) {
+            fetchAll(wave);
+            return;
+        }
+        Verifier verifier = identity.verifier();
+        host.workers()
+                .runInBackground(
+                        () -> wave.stream()
+                                .filter(repair -> !repair.isCertified(verifier))
+                                .toList(),
+                        uncertified -> {
+                            if (isUnderWay(wave)) {
+                                drop(uncertified);
+                                fetchAll(wave.stream()
+                                        .filter(repair -> !uncertified.contains(repair))
+                                        .toList());
+                            }
+                        });
+    }
+
+    /** Executors skip such a batch, so nobody needs its pieces. */
+    private void drop(List<Repair> uncertified) {
+        if (!uncertified.isEmpty()) {
+            host.monitor().count("false_certificates", uncertified.size());
+            finish(uncertified, new Writes());
+        }
+    }
+
+    private void fetchAll(List<Repair> wave) {
+        List<CertifiedBatch> batches = wave.stream().map(Repair::batch).toList();
+        if (readiness.isLost()) {
+            fetcher.fetchAll(batches, this::rebuild);
+        } else {
+            fetcher.fetchAllUnhurried(batches, this::rebuild);
         }
     }
 
@@ -295,8 +340,12 @@ public final class PieceRepairer {
     }
 
     /** Repairs are abandoned all at once, so the first speaks for the others. */
+    private boolean isUnderWay(List<Repair> some) {
+        return some.getFirst().equals(repairs.get(some.getFirst().batch().id()));
+    }
+
     private void keep(List<Repair> done, List<RebuiltPiece> pieces) {
-        if (!done.getFirst().equals(repairs.get(done.getFirst().batch().id()))) {
+        if (!isUnderWay(done)) {
             return;
         }
         var writes = new Writes();

@@ -8,6 +8,8 @@ import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
 import granary.protocol.message.ChainMessage;
 import granary.protocol.message.StorageMessage;
+import granary.protocol.genesis.Epoch;
+import granary.protocol.genesis.ProtocolVersions;
 import granary.protocol.port.Disk;
 import granary.protocol.port.Host;
 import granary.protocol.port.NodeIdentity;
@@ -21,6 +23,7 @@ import granary.storage.store.MissingPieces;
 import granary.storage.store.PieceStore;
 import granary.storage.store.ResumePoint;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** Follows the finalized chain to decide which pieces are kept, which are deleted, and which need repair. */
 public final class RetentionTracker {
@@ -270,25 +273,41 @@ public final class RetentionTracker {
     }
 
     /**
-     * The certificate is verified first. A finalized block alone is not enough to declare a loss, or to wait for pieces
-     * that nobody may have.
+     * A finalized block alone is not enough to declare a loss, or to wait for pieces that nobody may have. So the certificate
+     * is verified first: now, or batch by batch as each is repaired.
      */
     private void noteMissing(PieceStore.Lacking lacking, Writes writes) {
         Verifier ofBlock = identity.verifier().at(lacking.block().epoch());
-        if (!ofBlock.storage().certificate(lacking.certificate()).holds()) {
-            host.monitor().count("false_certificates", 1);
-            return;
-        }
         boolean hadTheSeat =
                 ofBlock.epoch().keyOf(identity.self()).equals(identity.signer().publicKey());
-        for (CertifiedBatch batch : lacking.batches()) {
-            boolean owed =
-                    hadTheSeat && batch.holders().contains(identity.self().index());
-            if (owed && !readiness.isLost()) {
-                readiness.recordLoss(writes);
+        Predicate<CertifiedBatch> isOwed =
+                batch -> hadTheSeat && batch.holders().contains(identity.self().index());
+        if (lacking.batches().stream().noneMatch(isOwed) && isBetterCheckedLater(lacking, ofBlock.epoch())) {
+            for (CertifiedBatch batch : lacking.batches()) {
+                missing.gaps().addUnchecked(batch, lacking.certificate().paredTo(batch.signedHeader()), writes);
+                queued.accept(batch);
             }
-            (owed ? missing.owed() : missing.gaps()).add(batch, writes);
-            queued.accept(batch);
+        } else if (ofBlock.storage().certificate(lacking.certificate()).holds()) {
+            for (CertifiedBatch batch : lacking.batches()) {
+                if (isOwed.test(batch) && !readiness.isLost()) {
+                    readiness.recordLoss(writes);
+                }
+                (isOwed.test(batch) ? missing.owed() : missing.gaps()).add(batch, writes);
+                queued.accept(batch);
+            }
+        } else {
+            host.monitor().count("false_certificates", 1);
         }
+    }
+
+    /**
+     * Liars can leave every holder a gap in every block, and fill each block with signatures. Checking those at once would hold up new pieces
+     * just when the ledger is under strain. See journal/onset.md. Release 0.4.0 cannot read such a row.
+     */
+    private boolean isBetterCheckedLater(PieceStore.Lacking lacking, Epoch epoch) {
+        return epoch.version() >= ProtocolVersions.THIRD
+                && readiness.isAtTip()
+                && lacking.certificate().signatures() > epoch.storage().size()
+                && lacking.batches().stream().allMatch(batch -> batch.header().epochNumber() == epoch.number());
     }
 }

@@ -1,7 +1,9 @@
 package granary.storage.store;
 
+import granary.protocol.certificate.AvailabilityCertificate;
 import granary.protocol.certificate.CertifiedBatch;
 import granary.protocol.codec.LayoutReader;
+import granary.protocol.codec.LayoutWriter;
 import granary.protocol.port.Disk;
 import granary.protocol.port.Writes;
 import java.util.ArrayDeque;
@@ -15,8 +17,13 @@ public final class RepairQueue {
     /** The entries of the queue that are read from the disk at a time. */
     private static final int PAGE = 32;
 
-    /** An item stays on disk until it is {@linkplain #remove removed}, so after a crash it is simply taken again. */
-    public record Item(long number, CertifiedBatch batch) {}
+    /**
+     * An item stays on disk until it is {@linkplain #remove removed}, so after a crash it is simply taken again.
+     *
+     * @param unchecked the batch's certificate, unless that was verified before the item was added
+     */
+    public record Item(
+            long number, CertifiedBatch batch, @Nullable AvailabilityCertificate unchecked) {}
 
     private final Disk disk;
     private final StorageTable table;
@@ -59,16 +66,27 @@ public final class RepairQueue {
     }
 
     public void add(CertifiedBatch batch, Writes writes) {
+        add(batch.encode(), writes);
+    }
+
+    /** Adds a batch whose certificate must be verified before anybody is asked for its pieces. */
+    public void addUnchecked(CertifiedBatch batch, AvailabilityCertificate certificate, Writes writes) {
+        add(new LayoutWriter().put(batch).put(certificate).toArray(), writes);
+    }
+
+    private void add(byte[] row, Writes writes) {
         added++;
-        writes.put(key(nextToAdd++), batch.encode());
+        writes.put(key(nextToAdd++), row);
     }
 
     /** Returns the oldest item not yet taken, or null if there is none or it has not reached the disk. */
     public @Nullable Item take() {
         if (page.isEmpty() && nextToRead < nextToAdd) {
             for (Disk.Entry entry : disk.scan(key(nextToRead), key(nextToAdd), PAGE)) {
-                var batch = entry.decode(CertifiedBatch::read);
-                page.add(new Item(numberOf(entry), batch));
+                page.add(entry.decode(in -> new Item(
+                        numberOf(entry),
+                        CertifiedBatch.read(in),
+                        in.remaining() == 0 ? null : AvailabilityCertificate.read(in))));
                 nextToRead = numberOf(entry) + 1;
                 open.add(numberOf(entry));
             }
