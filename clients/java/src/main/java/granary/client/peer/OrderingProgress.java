@@ -50,6 +50,7 @@ public final class OrderingProgress {
     private long workHeardMillis = LedgerClock.NEVER;
     private boolean lastWorked;
     private boolean wasPrompt;
+    private boolean wasIdle;
     private boolean crowded;
     private int blocksOfBacklog;
     private long promptInARow;
@@ -68,7 +69,7 @@ public final class OrderingProgress {
     void onSeal(Seal previous, Seal seal, long lagMillis, long nowMillis) {
         long elapsedMillis = Math.max(0, nowMillis - lagMillis - dueMillis);
         dueMillis += elapsedMillis;
-        if (nowMillis >= idleFromMillis) {
+        if (isIdle(nowMillis)) {
             reachMillis = Math.max(reachMillis, dueMillis - allowanceMillis());
         }
         long blocks = seal.height() - previous.height();
@@ -88,11 +89,11 @@ public final class OrderingProgress {
             workLagMillis = prompt ? 0 : lagMillis;
         }
         queueMillis = !prompt && (worked || heldBack) ? lagMillis : 0;
-        boolean wasIdle = !worked && prompt && views == blocks && elapsedMillis > blocks * longestBusyGapMillis();
         long ticksMillis = blocks * timing.tickMillis();
         boolean onTime = elapsedMillis <= ticksMillis + timing.tickMillis() / 4;
         // One empty block follows the last work. More that come late are the mark of stalling leaders.
-        boolean mayBeLast = !worked && !heldBack && (onTime || lastWorked || nowMillis >= idleFromMillis);
+        boolean mayBeLast = !worked && !heldBack && (onTime || lastWorked || isIdle(nowMillis));
+        wasIdle = !worked && prompt && views == blocks && elapsedMillis > blocks * longestBusyGapMillis();
         idleFromMillis = wasIdle ? nowMillis : mayBeLast ? nowMillis + longestBusyGapMillis() : Long.MAX_VALUE;
         // A block with results is always followed promptly by another.
         boolean wasDue = blocks == 1 && !previous.attestation().resultsRoot().equals(NO_RESULTS);
@@ -136,9 +137,9 @@ public final class OrderingProgress {
         return isOverloaded(nowMillis) || isShortOfProcessors(nowMillis);
     }
 
-    /** Whether the ledger is troubled while the client's own machine is crowded, which suggests that it shares that with the nodes. */
+    /** Whether the ledger is troubled or has fallen silent while the client's own machine is crowded, which suggests that it shares that with the nodes. */
     public boolean isShortOfProcessors(long nowMillis) {
-        return crowded && isTroubled(nowMillis);
+        return crowded && (isTroubled(nowMillis) || (!wasIdle && nowMillis - heardMillis > longestBusyGapMillis()));
     }
 
     /** Whether seals have lately lagged, a view has failed, or a block has come late. */
@@ -169,7 +170,7 @@ public final class OrderingProgress {
     /** Whether the ledger has gone on without what was sent at that time, or has been idle when it should have run it. */
     public boolean hasPassed(long sentMillis, long nowMillis) {
         return reachMillis >= sentMillis
-                || (nowMillis >= idleFromMillis && nowMillis - sentMillis >= allowanceMillis() + timing.tickMillis());
+                || (isIdle(nowMillis) && nowMillis - sentMillis >= allowanceMillis() + timing.tickMillis());
     }
 
     /** Liars can keep a backlog from draining. Unless the ledger is strained, the own lane is then the quicker way. */
@@ -180,6 +181,11 @@ public final class OrderingProgress {
         } else if (worked && ++blocksOfBacklog >= BLOCKS_TO_DRAIN) {
             reachMillis = dueMillis - allowanceMillis();
         }
+    }
+
+    /** On a crowded machine a silence may be a stall, so only a block that has waited for work shows that there is none. */
+    private boolean isIdle(long nowMillis) {
+        return nowMillis >= idleFromMillis && (wasIdle || !crowded);
     }
 
     private boolean isLedgerLate(long nowMillis) {
