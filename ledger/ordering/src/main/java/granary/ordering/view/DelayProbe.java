@@ -25,6 +25,9 @@ public final class DelayProbe {
     /** A peer is asked at most about so often in a lap. Asking in every turn took as many messages as the votes. */
     private static final int MAX_REQUESTS_IN_A_LAP = 4;
 
+    /** For how long this node remembers its slowest sync. */
+    private static final long SLOW_SYNC_KEPT_MILLIS = 2000;
+
     /** What is known of one peer. Turns are counted as this node sees them end. */
     private static final class Timings {
         long askedTurn;
@@ -55,6 +58,8 @@ public final class DelayProbe {
     private long firstView;
     private long ownProposedView;
     private long ownSyncMillis;
+    private long slowestSyncMillis;
+    private long slowestSyncEndedMillis;
     private long voteCheckMillis;
 
     public DelayProbe(Epoch epoch, NodeId self, Host host) {
@@ -100,6 +105,15 @@ public final class DelayProbe {
 
     public void onVoteSynced(long tookMillis) {
         ownSyncMillis = tookMillis;
+        if (tookMillis >= slowestRecentSyncMillis()) {
+            slowestSyncMillis = tookMillis;
+            slowestSyncEndedMillis = host.clock().steadyMillis();
+        }
+    }
+
+    /** The longest that one of this node's votes has lately waited for its disk and its processors. */
+    long slowestRecentSyncMillis() {
+        return host.clock().steadyMillis() - slowestSyncEndedMillis < SLOW_SYNC_KEPT_MILLIS ? slowestSyncMillis : 0;
     }
 
     public void onBlockChecked(NodeId leader, long tookMillis) {

@@ -39,7 +39,17 @@ public final class ViewDeadline {
     /** On a crowded machine the deadline is at least this many times the one in genesis, as the tick is at half pace. */
     private static final int CROWDED_FACTOR = 2;
 
+    /**
+     * On a crowded machine a leader also gets this many times as long as this node's own votes have lately taken to sync, since
+     * its steps wait for the same processors. See journal/onset.md.
+     */
+    private static final int SYNCS_IN_A_TURN = 6;
+
+    /** That makes the deadline at most this many times the one in genesis. */
+    private static final int STARVED_FACTOR = 10;
+
     private final Workers workers;
+    private final DelayProbe probe;
     private final long leastMillis;
     private final int faults;
     private final long[] lastTurnMillis;
@@ -59,6 +69,7 @@ public final class ViewDeadline {
     public ViewDeadline(Epoch epoch, NodeId self, Host host, DelayProbe probe) {
         leastMillis = epoch.timing().viewDeadlineMillis();
         workers = host.workers();
+        this.probe = probe;
         faults = epoch.ordering().faults();
         lastTurnMillis = new long[epoch.ordering().size()];
         grounds = new StretchGrounds(epoch, probe);
@@ -96,7 +107,7 @@ public final class ViewDeadline {
 
     /** Returns how long after its block is due a view has ended, whoever leads it, unless honest messages are late. */
     public long longestTurnMillis() {
-        return millis + 2 * leastMillis / 3;
+        return millis() + 2 * leastMillis / 3;
     }
 
     public void onOverdueTurn() {
@@ -145,17 +156,18 @@ public final class ViewDeadline {
     }
 
     public long millis() {
-        return millis;
+        long starvedMillis = Math.min(SYNCS_IN_A_TURN * probe.slowestRecentSyncMillis(), STARVED_FACTOR * leastMillis);
+        return starvedMillis > millis && workers.isCrowded() ? starvedMillis : millis;
     }
 
     /** Returns by how much the deadline exceeds the one in genesis. */
     public long stretchMillis() {
-        return millis - leastMillis;
+        return millis() - leastMillis;
     }
 
     /** Returns the bound on message delay that the present deadline allows for. */
     public long delayMillis() {
-        return millis / 3;
+        return millis() / 3;
     }
 
     private void adapt() {
