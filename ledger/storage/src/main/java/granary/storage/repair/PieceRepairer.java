@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import granary.protocol.batch.Piece;
 import granary.protocol.certificate.AvailabilityCertificate;
-import granary.protocol.verify.Verifier;
 import granary.protocol.certificate.BatchHeader;
 import granary.protocol.certificate.CertifiedBatch;
 import granary.protocol.crypto.Hash;
@@ -21,6 +20,7 @@ import granary.protocol.port.NodeIdentity;
 import granary.protocol.port.Writes;
 import granary.protocol.verify.BatchVerifier;
 import granary.protocol.verify.FetchedBatch;
+import granary.protocol.verify.Verifier;
 import granary.protocol.volume.BackgroundPace;
 import granary.protocol.volume.BackgroundPace.Tally;
 import granary.storage.accept.StorageReadiness;
@@ -268,7 +268,8 @@ public final class PieceRepairer {
         bytesInRepair += repair.bytes;
         if (copier.canCopy(batch.header())) {
             copier.copy(
-                    batch.header(), copied -> copied.ifPresentOrElse(own -> keepCopy(repair, own), () -> fetch(repair)));
+                    batch.header(),
+                    copied -> copied.ifPresentOrElse(own -> keepCopy(repair, own), () -> fetch(repair)));
         } else {
             fetch(repair);
         }
