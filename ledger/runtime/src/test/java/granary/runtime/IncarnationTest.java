@@ -4,6 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import granary.protocol.genesis.Layer;
 import io.netty.channel.DefaultEventLoop;
+import io.netty.channel.EventLoop;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import java.lang.ref.Reference;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
@@ -34,6 +40,35 @@ class IncarnationTest {
         } finally {
             loop.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
         }
+    }
+
+    @Test
+    void itsEventsDoNotEachWaitForAWholeRoundOfOtherWork() {
+        var loop = new DefaultEventLoop();
+        try (var pools = WorkerPools.forNode(Layer.ORDERING)) {
+            var incarnation = new Incarnation(loop, pools, _ -> {});
+            var rounds = new AtomicInteger();
+            var roundsAtTheEnd = new CompletableFuture<Integer>();
+            loop.execute(() -> {
+                IntStream.range(0, 40).forEach(_ -> incarnation.execute(() -> work(2)));
+                incarnation.execute(() -> roundsAtTheEnd.complete(rounds.get()));
+                keepBusy(loop, rounds);
+            });
+
+            assertThat(roundsAtTheEnd.join()).isLessThan(40);
+        } finally {
+            loop.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+        }
+    }
+
+    private static void keepBusy(EventLoop loop, AtomicInteger rounds) {
+        var _ = loop.schedule(() -> keepBusy(loop, rounds), 1, TimeUnit.MILLISECONDS);
+        rounds.incrementAndGet();
+        work(30);
+    }
+
+    private static void work(long millis) {
+        LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(millis));
     }
 
     private static WeakReference<?> heldByATimerOf(Incarnation incarnation) {

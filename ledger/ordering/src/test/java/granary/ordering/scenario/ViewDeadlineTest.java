@@ -59,6 +59,22 @@ class ViewDeadlineTest {
         assertThat(cluster.orderers()).allMatch(node -> node.monitor().metric("views.timed_out") == 0);
     }
 
+    @Test
+    void crowdedMachinesAllowForTheirOwnSlowVotesAtOnceAndOnlyWhileThoseLast() {
+        cluster.orderers().forEach(node -> node.setCrowded(true));
+        cluster.startLoad();
+        cluster.world.runFor(500);
+
+        cluster.world.setConditions(new SimConditions(1000, 1000, 250_000, 0, 0, 0, 0));
+        cluster.world.runFor(5000);
+        assertThat(deadlines()).allMatch(millis -> millis > 600 && millis <= 1500);
+        assertThat(cluster.failedViews()).isLessThanOrEqualTo(1);
+
+        cluster.world.setConditions(SimConditions.CALM);
+        cluster.world.runFor(4000);
+        assertThat(deadlines()).containsOnly(300L);
+    }
+
     /** Following the failed views alone would add only a quarter for every eleven of them. */
     @Test
     void itDoublesWhileEveryViewFails() {

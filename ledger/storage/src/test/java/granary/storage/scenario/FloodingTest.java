@@ -69,6 +69,18 @@ class FloodingTest {
     }
 
     @Test
+    void beyondASendWindowAMembersFullBatchesComeInOnlyAtItsReservedRate() {
+        StorageLayer layer = withLongLifetime();
+        BatchCode.Coded full = full(layer);
+        Supplier<HandCut> batch = () -> HandCut.in(layer, FLOODER, full);
+        int perSecond = layer.world.genesis().capacity().reservationOf(FLOODER.index());
+        long inOneSecond = Math.ceilDiv(perSecond, batch.get().header().weight());
+
+        assertThat(signedOf(layer, 50, 20, batch)).as("of 50 in a second").isBetween(16L, 18 + inOneSecond);
+        assertThat(signedOf(layer, 100, 20, batch)).as("of 100 more").isBetween(inOneSecond, 3 * inOneSecond);
+    }
+
+    @Test
     void junkHoldsItsPlacesAWholeLifetimeHoweverSoonItSaysThatItExpires() {
         StorageLayer layer = withLongLifetime();
         BatchCode.Coded coded = HandCut.of(layer, 0).coded();

@@ -234,4 +234,29 @@ class RecoveryTest {
         layer.settle(layer.honest());
         assertThat(layer.honest()).allMatch(node -> node.monitor().metric("false_certificates") == 1);
     }
+
+    @Test
+    void eachGapInALargeCertificateIsCheckedWhenItIsRepairedEvenAfterARestart() {
+        var layer = new StorageLayer(StorageLayer.MEDIUM, 0);
+        SimNode leftOut = layer.honest().getLast();
+        HandCut sound = HandCut.of(layer, 0);
+        Certified certified = sound.certify(layer.honest().subList(0, layer.honest().size() - 1));
+        HandCut never = HandCut.of(layer, 0);
+        List<Part> wrong = certified.parts().stream()
+                .map(part -> new Part(List.of(never.header().id()), part.holder(), part.signature()))
+                .toList();
+        layer.chain.append(
+                layer.world.wallMillis() + 1, List.of(certified, new Certified(never.signedHeader(), wrong)));
+        layer.await(() -> leftOut.monitor().metric("pieces_missing") == 2);
+        layer.world.runFor(1000);
+        assertThat(leftOut.monitor().metric("false_certificates")).isZero();
+
+        layer.world.allowWaitsOf(20_000);
+        leftOut.restart();
+        layer.awaitWorking(leftOut);
+
+        assertThat(leftOut.monitor().metric("false_certificates")).isEqualTo(1);
+        assertThat(leftOut.monitor().metric("pieces_repaired")).isEqualTo(1);
+        assertThat(leftOut.monitor().metric("losses")).isZero();
+    }
 }

@@ -60,6 +60,21 @@ class LeavingAndReturningTest {
     }
 
     @Test
+    void onACrowdedMachineAStallAfterAnEmptyBlockIsNotTakenForAnIdleLedger() {
+        stage.client.setCrowded(true);
+        stage.load(500);
+        stage.world.runFor(400);
+        stage.ordering = false;
+
+        List<Call> calls = stage.load(2000);
+        stage.ordering = true;
+
+        stage.awaitAnswers();
+        assertThat(calls).allMatch(call -> call.answer instanceof Answer.Settled);
+        assertThat(stage.inOwnLane()).isZero();
+    }
+
+    @Test
     void afterABrokenPromiseTheNextOnesDoNotOutlastAStall() {
         censorEverywhere(true);
         stage.load(DEADLINE_MILLIS + 100);
