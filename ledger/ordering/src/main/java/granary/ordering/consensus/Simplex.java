@@ -210,7 +210,9 @@ public final class Simplex {
     public void onAcknowledged(Acknowledgement acknowledgement, boolean atHalfPace) {
         pace.report(acknowledgement.holder(), atHalfPace);
         ViewState viewState = activeViews.current();
-        if (pool.add(acknowledgement, viewState.leader.equals(identity.self())) && viewState.proposal == null) {
+        if (pool.add(acknowledgement, viewState.leader.equals(identity.self()))
+                && viewState.proposal == null
+                && !voteSigner.hasCast(Choice.NOTARIZE, viewState.view)) {
             step();
         }
     }

@@ -89,7 +89,9 @@ final class Voter {
      * @param justNullified the views that have ended since the highest notarized block
      */
     void step(ViewState viewState, Ancestry tip, List<ViewState> justNullified) {
-        if (tip instanceof Ancestry.Known known) {
+        // A leader whose block has yet to leave does nothing that can wait.
+        boolean isProposing = viewState.proposal == null && voteSigner.hasCast(Choice.NOTARIZE, viewState.view);
+        if (tip instanceof Ancestry.Known known && !isProposing) {
             builder.givePlaces(known, viewState.view);
         }
         finalizeWhatIsNotarized();

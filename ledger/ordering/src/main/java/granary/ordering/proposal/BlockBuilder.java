@@ -24,6 +24,12 @@ import java.util.TreeSet;
 
 /** Builds the block that a leader proposes, from a {@link BatchSelection} whose signatures it has checked. */
 public final class BlockBuilder {
+    /** While a view lasts, places are given out once in so many ticks. */
+    private static final int PLACING_TICKS = 2;
+
+    /** The same on a crowded machine, where pricing a backlog that often would take most of an orderer's share. */
+    private static final int CROWDED_PLACING_TICKS = 8;
+
     private final Verifier verifier;
     private final Host host;
     private final AcknowledgementPool pool;
@@ -78,7 +84,9 @@ public final class BlockBuilder {
     public void givePlaces(Ancestry.Known tip, long view) {
         long nowMillis = host.clock().steadyMillis();
         if (view != placedView
-                || nowMillis - placedMillis >= 2 * verifier.epoch().timing().tickMillis()) {
+                || nowMillis - placedMillis
+                        >= (host.workers().isCrowded() ? CROWDED_PLACING_TICKS : PLACING_TICKS)
+                                * verifier.epoch().timing().tickMillis()) {
             placedView = view;
             placedMillis = nowMillis;
             limit.observe(tip, view);
