@@ -240,7 +240,8 @@ class RecoveryTest {
         var layer = new StorageLayer(StorageLayer.MEDIUM, 0);
         SimNode leftOut = layer.honest().getLast();
         HandCut sound = HandCut.of(layer, 0);
-        Certified certified = sound.certify(layer.honest().subList(0, layer.honest().size() - 1));
+        Certified certified =
+                sound.certify(layer.honest().subList(0, layer.honest().size() - 1));
         HandCut never = HandCut.of(layer, 0);
         List<Part> wrong = certified.parts().stream()
                 .map(part -> new Part(List.of(never.header().id()), part.holder(), part.signature()))
