@@ -113,7 +113,9 @@ public final class DelayProbe {
 
     /** The longest that one of this node's votes has lately waited for its disk and its processors. */
     long slowestRecentSyncMillis() {
-        return host.clock().steadyMillis() - slowestSyncEndedMillis < SLOW_SYNC_KEPT_MILLIS ? slowestSyncMillis : 0;
+        return host.clock().steadyMillis() - slowestSyncEndedMillis < SLOW_SYNC_KEPT_MILLIS
+                ? slowestSyncMillis
+                : ownSyncMillis;
     }
 
     public void onBlockChecked(NodeId leader, long tookMillis) {
