@@ -20,6 +20,9 @@ public final class SendWindow {
     /** How long a window that was narrowed takes to regain the depth of its reservation. */
     static final long WIDENING_MILLIS = 8000;
 
+    /** It widens this many times as fast while the member's lane has no backlog. */
+    private static final int WIDENING_WITH_ROOM = 8;
+
     /**
      * A narrow window goes by the average of about this many receipt deadlines. Under overload results come a few batches at a
      * time, and a window that followed each burst would stay twice as wide.
@@ -37,7 +40,7 @@ public final class SendWindow {
     private final long periodMillis;
     private final int perSecond;
     private final TokenBucket reservation;
-    private boolean roundsAreSlow;
+    private boolean allowsLongRounds;
     private long narrowedMillis = LedgerClock.NEVER;
     private long weight;
     private long weightBeside;
@@ -74,9 +77,14 @@ public final class SendWindow {
         return answeredOnAverage >= reservedInPeriod;
     }
 
-    /** While a crowded machine makes every round slow, a busy member needs several deadlines' weight in flight to keep its rate. */
-    void setRoundsAreSlow(boolean slow) {
-        roundsAreSlow = slow;
+    /** Where a long wait is no sign of a queue, a busy member may have several deadlines' weight in flight, to keep its rate. */
+    void allowLongRounds(boolean allowed) {
+        allowsLongRounds = allowed;
+    }
+
+    /** For this long the member's lane has had no backlog, so that a narrow window protected nobody. */
+    void onRoomInLane(long millis) {
+        narrowedMillis -= (WIDENING_WITH_ROOM - 1) * millis;
     }
 
     void narrow() {
@@ -92,7 +100,7 @@ public final class SendWindow {
         long widenedMillis = Math.min(WIDENING_MILLIS, clock.steadyMillis() - narrowedMillis);
         long narrow = narrowest + answeredOnAverage;
         long lately = Math.max(answeredBefore, answeredInPeriod);
-        long wide = reserved + Math.max(lately, roundsAreSlow ? PERIODS_AVERAGED * answeredOnAverage : 0);
+        long wide = reserved + (allowsLongRounds ? PERIODS_AVERAGED * Math.max(lately, answeredOnAverage) : lately);
         return weight - weightBeside >= Math.min(widest, narrow + (wide - narrow) * widenedMillis / WIDENING_MILLIS);
     }
 

@@ -301,7 +301,11 @@ public final class TransactionOutbox implements OpenOutcomeQueries<PendingTransa
                 .findFirst()
                 .ifPresent(oldest -> ledger.progress().onOldestWaiting(shortcut.countsFromMillis(oldest)));
         shortcut.reviewPenalties(nowMillis);
-        window.setRoundsAreSlow(ledger.progress().isShortOfProcessors(nowMillis));
+        boolean roomInLane = shortcut.hasRoomInLane(nowMillis);
+        window.allowLongRounds(roomInLane || ledger.progress().isShortOfProcessors(nowMillis));
+        if (roomInLane) {
+            window.onRoomInLane(REVIEW_MILLIS);
+        }
         List<Parcel> launched = dueForReview(nowMillis);
         // A client that was held up itself has yet to read the replies that came meanwhile.
         boolean isPunctual = nowMillis - reviewDueMillis <= REVIEW_MILLIS;

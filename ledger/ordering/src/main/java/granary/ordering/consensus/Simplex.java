@@ -132,8 +132,8 @@ public final class Simplex {
         checks = new SignatureCheckQueue(host.workers());
         activeViews = new ActiveViews(identity.epoch(), certificates);
         pool = new AcknowledgementPool(identity.verifier(), host, tree.chain());
-        pressure = new BackPressure(identity.epoch(), host.clock(), tree.chain(), activeViews);
         pace = new HolderPace(identity.epoch());
+        pressure = new BackPressure(identity.epoch(), host.clock(), tree.chain(), activeViews, pace);
         demand = new AcknowledgementDemand(identity, host, activeViews, tree.chain());
         schedule = new ProposalSchedule(identity.epoch(), pace, host.clock(), pool, demand);
         builder = new BlockBuilder(verifier, host, pool, pressure, demand);

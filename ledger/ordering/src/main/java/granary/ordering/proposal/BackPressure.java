@@ -35,8 +35,10 @@ public final class BackPressure {
     private final ExecutionRate rate;
     private final OrderedWeights ordered;
     private final ActiveViews views;
+    private final HolderPace pace;
 
-    public BackPressure(Epoch epoch, Clock clock, FinalizedChain chain, ActiveViews views) {
+    public BackPressure(Epoch epoch, Clock clock, FinalizedChain chain, ActiveViews views, HolderPace pace) {
+        this.pace = pace;
         this.views = views;
         progress = new ExecutorProgress(epoch.execution(), clock);
         leastExcessWindow = epoch.capacity().scaled(LEAST_EXCESS_WINDOW);
@@ -61,13 +63,13 @@ public final class BackPressure {
      */
     UnexecutedWeight queueForLeader(Ancestry.Known tip) {
         return mayHope()
-                ? queueAbove(Math.max(progress.heightKnownToAll(), progress.steadyHeight()), tip)
+                ? leadersQueueAbove(Math.max(progress.heightKnownToAll(), progress.steadyHeight()), tip)
                 : cautiousQueue(tip);
     }
 
     /** While five or more executors catch up, the shortcuts go by the same queue as reserved batches, or every member would turn to its own lane. */
     SpareRoom spareRoom(Ancestry.Known tip) {
-        UnexecutedWeight queue = mayHope() ? queueAbove(progress.heightKnownToAll(), tip) : cautiousQueue(tip);
+        UnexecutedWeight queue = mayHope() ? leadersQueueAbove(progress.heightKnownToAll(), tip) : cautiousQueue(tip);
         long excessWindow = leastExcessWindow + rate.weightPerSecond() * excessQueueMillis / 1000;
         boolean fewAreAhead = progress.steadyHeight() - CATCHING_UP_BLOCKS > progress.heightKnownToAll();
         UnexecutedWeight ofShortcuts = fewAreAhead ? queueForLeader(tip) : queue;
@@ -80,7 +82,7 @@ public final class BackPressure {
      * an empty block always passes.
      */
     boolean allows(Block block, BlockBudget charged, Ancestry.Known ancestry) {
-        UnexecutedWeight queue = queueAbove(progress.vouchedHeight(), ancestry);
+        UnexecutedWeight queue = queueAbove(progress.vouchedHeight(), ancestry, pace.isHalvedForVoter());
         if (charged.spareWeight() - queue.weightInWindowsOfShortcuts(block.batches())
                 > Math.max(0, queue.spareRoom())) {
             return false;
@@ -102,7 +104,7 @@ public final class BackPressure {
     /** A voter may have counted further back, so after a refused block nothing joins a queue whose start is unseen. */
     private UnexecutedWeight cautiousQueue(Ancestry.Known tip) {
         long ranHeight = progress.heightStillToldToAll();
-        UnexecutedWeight queue = queueAbove(ranHeight, tip);
+        UnexecutedWeight queue = leadersQueueAbove(ranHeight, tip);
         if (mayHaveBeenRefused() && !ordered.hasCountedAbove(ranHeight)) {
             queue.fill();
         }
@@ -116,8 +118,12 @@ public final class BackPressure {
                         failed.proposal != null && !failed.proposal.block().isEmpty());
     }
 
-    private UnexecutedWeight queueAbove(long ranHeight, Ancestry.Known tip) {
-        UnexecutedWeight queue = ordered.above(ranHeight);
+    private UnexecutedWeight leadersQueueAbove(long ranHeight, Ancestry.Known tip) {
+        return queueAbove(ranHeight, tip, pace.isHalvedForLeader());
+    }
+
+    private UnexecutedWeight queueAbove(long ranHeight, Ancestry.Known tip, boolean wide) {
+        UnexecutedWeight queue = ordered.above(ranHeight, wide);
         tip.unfinalized().stream()
                 .filter(block -> block.height() > ranHeight)
                 .forEach(block -> block.weights().forEach(queue::add));

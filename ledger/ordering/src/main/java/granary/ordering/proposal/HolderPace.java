@@ -21,15 +21,19 @@ public final class HolderPace {
         atHalfPace.set(holder, isAtHalfPace);
     }
 
+    boolean isHalvedForLeader() {
+        return atHalfPace.cardinality() > 2 * faults;
+    }
+
+    boolean isHalvedForVoter() {
+        return atHalfPace.cardinality() > faults;
+    }
+
     long leaderTickMillis() {
-        return tickIfMoreThan(2 * faults);
+        return isHalvedForLeader() ? 2 * tickMillis : tickMillis;
     }
 
     long voterTickMillis() {
-        return tickIfMoreThan(faults);
-    }
-
-    private long tickIfMoreThan(int holders) {
-        return atHalfPace.cardinality() > holders ? 2 * tickMillis : tickMillis;
+        return isHalvedForVoter() ? 2 * tickMillis : tickMillis;
     }
 }

@@ -58,16 +58,16 @@ final class OrderedWeights {
             history.batches.addLast(new Ordered(block.height(), batch.weight()));
             history.weight += batch.weight();
             while (history.weight - history.batches.getFirst().weight()
-                    >= UnexecutedWeight.sharedWindow(epoch.capacity())) {
+                    >= UnexecutedWeight.widestWindow(epoch.capacity())) {
                 history.weight -= history.batches.removeFirst().weight();
             }
         }
     }
 
     /** Returns the queue of the final batches above this height. It counts as full while some of it is still to be read. */
-    UnexecutedWeight above(long height) {
+    UnexecutedWeight above(long height, boolean wide) {
         readBackTo(height);
-        var queue = new UnexecutedWeight(epoch);
+        var queue = new UnexecutedWeight(epoch, wide);
         histories.forEach((lane, history) -> queue.add(
                 lane,
                 history.batches.reversed().stream()

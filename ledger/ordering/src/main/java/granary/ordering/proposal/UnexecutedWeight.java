@@ -17,6 +17,9 @@ import java.util.Map;
  * The weight that is ordered and has not run, lane by lane, and the windows that limit it. The spare is given up first.
  * Reserved batches then share a wider window. When that is full too, each lane still has a window of its own, which
  * no other lane can fill. The sizes here are for the standard capacity, and {@linkplain Capacity#scaled grow with it}.
+ *
+ * <p>The queue includes what is merely on its way, so a window divided by the time from a proposal to its execution caps the
+ * rate. On crowded machines that time is over a second, and the two windows that all lanes share are <b>wide</b>.
  */
 final class UnexecutedWeight {
     /** Batches that draw on the spare may be ordered until the queue has this weight. */
@@ -31,26 +34,32 @@ final class UnexecutedWeight {
     /** So many lanes in the queue are a crowd, since one full batch of each would fill the standard shared window. */
     private static final int CROWD = SHARED_WINDOW / BatchHeader.MAX_WEIGHT;
 
+    /** A wide window is this many times the usual one. */
+    private static final int WIDE_FACTOR = 2;
+
     private final Epoch epoch;
     private final Capacity capacity;
+    private final int spareWindow;
     private final int sharedWindow;
     private final Map<Principal, Long> laneWeights = new HashMap<>();
     private long weight;
     private int busyLanes;
 
-    UnexecutedWeight(Epoch epoch) {
+    UnexecutedWeight(Epoch epoch, boolean wide) {
         this.epoch = epoch;
         capacity = epoch.capacity();
-        sharedWindow = sharedWindow(capacity);
+        int factor = wide && epoch.version() >= ProtocolVersions.THIRD ? WIDE_FACTOR : 1;
+        spareWindow = factor * capacity.scaled(SPARE_WINDOW);
+        sharedWindow = factor * capacity.scaled(SHARED_WINDOW);
     }
 
-    static int sharedWindow(Capacity capacity) {
-        return capacity.scaled(SHARED_WINDOW);
+    static int widestWindow(Capacity capacity) {
+        return WIDE_FACTOR * capacity.scaled(SHARED_WINDOW);
     }
 
     /** Returns the most that the windows let the queue weigh. */
     static long maxWeight(Epoch epoch) {
-        return sharedWindow(epoch.capacity())
+        return widestWindow(epoch.capacity())
                 + epoch.lanes().stream()
                         .mapToLong(lane -> ownWindow(epoch, lane))
                         .sum();
@@ -80,7 +89,7 @@ final class UnexecutedWeight {
     }
 
     long spareRoom() {
-        return capacity.scaled(SPARE_WINDOW) - weight;
+        return spareWindow - weight;
     }
 
     /** A shorter queue admits whatever a longer one does. */

@@ -18,7 +18,8 @@ import java.util.function.Predicate;
 /**
  * Carries the members' reservations into a shared lane. A lane is ordered oldest first, so a backlog must wait here, where other
  * members can pass it. What a member sends at no more than its reserved rate enters the lane at once. A member that sends more is
- * <b>heavy</b>. The heavy members take turns, and together get only as much into the lane as it has lately had ordered. But once a
+ * <b>heavy</b>. The heavy members take turns, and together get only as much into the lane as it has lately had ordered: in a whole
+ * round while blocks take its batches promptly, and otherwise in the time that a round should take. But once a
  * submission has waited for a receipt deadline, its member gets at least its reserved rate, however slow the lane is. While the lane
  * is full, a member that offers more than its reservation has no such claim, since it has its own lane besides.
  */
@@ -52,6 +53,13 @@ final class ReservationGate {
 
     private record Ordered(long ledgerMillis, int weight) {}
 
+    /** @param orderedBefore the weight that the lane had had ordered when the submission entered */
+    private record Entered(Entrant entrant, long orderedBefore) {
+        boolean isDone() {
+            return entrant.unorderedWeight() == 0;
+        }
+    }
+
     private final Capacity capacity;
     private final Clock clock;
     private final long tickMillis;
@@ -65,12 +73,18 @@ final class ReservationGate {
     private final Runnable awaitsBlocks;
     private final Map<Integer, TokenBucket> reservations = new TreeMap<>();
     private final FairQueue<Entrant> waiting = new FairQueue<>(Entrant::memoryBytes, 32 << 10);
-    private final Deque<Entrant> underWay = new ArrayDeque<>();
+    private final Deque<Entered> underWay = new ArrayDeque<>();
 
     /** For each member, when it was last found to be heavy. */
     private final Map<Integer, Long> heavyMillis = new TreeMap<>();
 
     private final Deque<Ordered> lately = new ArrayDeque<>();
+    private long orderedWeight;
+
+    /** What the lane had ordered while the last of its submissions to be ordered were under way. */
+    private long orderedInRound;
+
+    private boolean isPrompt;
     private boolean ticking;
 
     /** @param awaitsBlocks is run whenever a submission waits for the news that the lane's batches are ordered */
@@ -116,6 +130,17 @@ final class ReservationGate {
         while (lately.getFirst().ledgerMillis() <= ledgerMillis - roundMillis) {
             lately.remove();
         }
+        orderedWeight += weight;
+        if (underWay.isEmpty()) {
+            orderedInRound = 0;
+        } else if (weight > 0) {
+            orderedInRound = orderedWeight - underWay.getFirst().orderedBefore();
+        }
+    }
+
+    /** Says whether the blocks have taken every batch of the lane that was due. A long round is then no sign of a queue. */
+    void setPrompt(boolean prompt) {
+        isPrompt = prompt;
     }
 
     void admit() {
@@ -128,16 +153,16 @@ final class ReservationGate {
                 .stream()
                 .filter(Entrant::isWanted)
                 .forEach(this::enter);
-        underWay.removeIf(entrant -> entrant.unorderedWeight() == 0);
+        underWay.removeIf(Entered::isDone);
         heavyMillis
                 .entrySet()
                 .removeIf(heavy ->
                         heavy.getValue() < clock.steadyMillis() - HEAVY_MILLIS && waitingBytesOf(heavy.getKey()) == 0);
+        long justOrdered = Math.max(lately.stream().mapToLong(Ordered::weight).sum(), isPrompt ? orderedInRound : 0);
         long room = capacity.scaled(LEAST_HEAVY_WEIGHT)
-                + lately.stream().mapToLong(Ordered::weight).sum()
-                        * (full ? 0 : heavyMillis.size() > 1 ? 100 : LONE_PERCENT)
-                        / 100
+                + justOrdered * (full ? 0 : heavyMillis.size() > 1 ? 100 : LONE_PERCENT) / 100
                 - underWay.stream()
+                        .map(Entered::entrant)
                         .filter(entrant -> heavyMillis.containsKey(entrant.member()))
                         .mapToLong(Entrant::unorderedWeight)
                         .sum();
@@ -169,11 +194,11 @@ final class ReservationGate {
     }
 
     private void enter(Entrant entrant) {
-        while (!underWay.isEmpty() && underWay.getFirst().unorderedWeight() == 0) {
+        while (!underWay.isEmpty() && underWay.getFirst().isDone()) {
             underWay.remove();
         }
         if (entrant.weight() > 0) {
-            underWay.add(entrant);
+            underWay.add(new Entered(entrant, orderedWeight));
         }
         lane.accept(entrant);
     }

@@ -285,9 +285,10 @@ public final class SharedDisperser implements Disperser.Owner {
         }
         // A batch that is certified and proposed without delay is in a block within this time.
         Timing timing = identity.epoch().timing();
-        long dueMillis = 2 * timing.tickMillis() + 3 * timing.delayMillis();
-        backlogged = disperser.weightCutBefore(segment.last().timeMillis() - dueMillis)
-                > identity.epoch().capacity().scaled(BACKLOG_WEIGHT);
+        long dueMillis = (isAtHalfPace() ? 4 : 2) * timing.tickMillis() + 3 * timing.delayMillis();
+        long overdueWeight = disperser.weightCutBefore(segment.last().timeMillis() - dueMillis);
+        backlogged = overdueWeight > identity.epoch().capacity().scaled(BACKLOG_WEIGHT);
+        gate.setPrompt(overdueWeight == 0);
         gate.admit();
     }
 
