@@ -7,6 +7,7 @@ import granary.protocol.genesis.MemberId;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Principal;
 import granary.protocol.message.ExecutionMessage.Progress;
+import granary.protocol.message.StorageMessage.Acknowledged;
 import granary.testbed.sim.NetworkSize;
 import granary.testbed.sim.SimNode;
 import granary.testbed.sim.SimProcess;
@@ -17,6 +18,8 @@ import java.util.function.LongUnaryOperator;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Thirteen executors, of which five make a seal and four may lie. */
 class BackPressureTest {
@@ -46,6 +49,25 @@ class BackPressureTest {
 
         cluster.stallExecutionAt(Long.MAX_VALUE);
         cluster.awaitProgress();
+    }
+
+    /** Of four holders one may lie. It tells only the first orderer that it works at half pace. */
+    @ParameterizedTest
+    @CsvSource({"2, false, 28000", "3, true, 57000", "3, false, 57000"})
+    void theWindowsAreWideOnlyWhenEveryVoterAllowsForHalfPace(int slowHolders, boolean firstLies, long weight) {
+        cluster.world.links().rewrite(envelope -> {
+            boolean slow = IntStream.range(firstLies && envelope.to() != cluster.orderer(0) ? 1 : 0, slowHolders)
+                    .anyMatch(holder -> envelope.from().is(NodeId.storage(holder)));
+            return envelope.message() instanceof Acknowledged sent
+                    ? new Acknowledged(sent.acknowledgement(), slow)
+                    : envelope.message();
+        });
+        cluster.stallExecutionAt(0);
+        cluster.saturate(SHARED, 1000);
+        cluster.world.runFor(6000);
+
+        assertThat(cluster.weightOf(SHARED)).isEqualTo(weight);
+        assertThat(cluster.failedViews()).isZero();
     }
 
     @Test
