@@ -186,6 +186,11 @@ public final class LaneQuotas {
         return quota.isPassedOver || quota.unorderedWeight > quota.backlogWeight + quota.recentWeight;
     }
 
+    /** Whether a piece of the lane has come within the last receipt deadline. */
+    boolean isSending(Principal lane) {
+        return clock.steadyMillis() < of(lane).sendingUntilMillis;
+    }
+
     int unorderedBatches(Principal lane) {
         return of(lane).unordered.size();
     }

@@ -53,6 +53,11 @@ final class LanesNeeded {
         return orderedPerSecond;
     }
 
+    /** Whether the chain carries more than one lane's load. */
+    boolean isBusy() {
+        return orderedPerSecond > WEIGHT_OF_LANE;
+    }
+
     void onFinal(Block block, boolean crowded, long nowMillis) {
         chainWeight += block.batches().stream().mapToInt(BatchHeader::weight).sum();
         long elapsedMillis = block.header().timeMillis() - chainFromMillis;

@@ -30,7 +30,7 @@ import java.util.stream.IntStream;
 
 /**
  * Batches and disperses transactions in this node's lane. It serves the members that the charter assigns to it, and some others as
- * <b>guests</b>, within their reservations. It tells each client whether it will keep a parcel until it is ordered, so that
+ * <b>guests</b>, within their reservations unless it stands in for their own disperser. It tells each client whether it will keep a parcel until it is ordered, so that
  * the client need not copy it while the ledger is late. It also tells them when its lane has a <b>backlog</b>, so that they
  * keep theirs to themselves. No guarantee depends on either word.
  */
@@ -238,9 +238,26 @@ public final class SharedDisperser implements Disperser.Owner {
                 .filter(this::isGuest)
                 .mapToLong(this::waitingBytesOf)
                 .sum();
-        return isWelcome(member)
-                && submission.isWithinReservation()
-                && ofGuests < identity.epoch().capacity().scaled(MAX_WAITING_BYTES_OF_GUESTS);
+        long mostOfGuests = identity.epoch().capacity().scaled(MAX_WAITING_BYTES_OF_GUESTS);
+        return submission.isWithinReservation()
+                ? isWelcome(member) && ofGuests < mostOfGuests
+                : standsInFor(member) && ofGuests < mostOfGuests / 2;
+    }
+
+    /**
+     * On a busy ledger, the first disperser in a member's turn that is sending stands in for those before it. So a busy member
+     * keeps its share of the spare when its disperser fails, and a flooder still has only one shared lane.
+     */
+    private boolean standsInFor(int member) {
+        return lanes.isBusy() && passedOverBy(member).stream().noneMatch(quotas::isSending);
+    }
+
+    /** The dispersers that the member would try before this one, beginning with its own. */
+    private List<NodeId> passedOverBy(int member) {
+        var inTurn = new ArrayList<>(identity.epoch().dispersers());
+        Collections.rotate(
+                inTurn, -inTurn.indexOf(identity.epoch().disperserOf(member).orElseThrow()));
+        return inTurn.subList(0, inTurn.indexOf(identity.self()));
     }
 
     /**
@@ -248,16 +265,13 @@ public final class SharedDisperser implements Disperser.Owner {
      * own, and by a later one only if those between seem to be out of use.
      */
     private boolean isWelcome(int member) {
-        var inTurn = new ArrayList<>(identity.epoch().dispersers());
-        if (lanes.advice() < inTurn.size()
-                && inTurn.get(member % lanes.advice()).equals(identity.self())) {
+        List<NodeId> all = identity.epoch().dispersers();
+        if (lanes.advice() < all.size() && all.get(member % lanes.advice()).equals(identity.self())) {
             return true;
         }
-        Collections.rotate(
-                inTurn, -inTurn.indexOf(identity.epoch().disperserOf(member).orElseThrow()));
-        int place = inTurn.indexOf(identity.self());
-        return place == 1
-                || inTurn.subList(0, place).stream()
+        List<NodeId> before = passedOverBy(member);
+        return before.size() == 1
+                || before.stream()
                         .allMatch(node -> !host.network().isConnected(node) || quotas.unorderedBatches(node) == 0);
     }
 
