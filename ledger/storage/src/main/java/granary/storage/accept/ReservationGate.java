@@ -18,8 +18,8 @@ import java.util.function.Predicate;
 /**
  * Carries the members' reservations into a shared lane. A lane is ordered oldest first, so a backlog must wait here, where other
  * members can pass it. What a member sends at no more than its reserved rate enters the lane at once. A member that sends more is
- * <b>heavy</b>. The heavy members take turns, and together get only as much into the lane as it has lately had ordered: in a whole
- * round while blocks take its batches promptly, and otherwise in the time that a round should take. But once a
+ * <b>heavy</b>. The heavy members take turns, and together get only as much into the lane as it has lately had ordered in the time
+ * that a round should take, or in a whole round if that {@linkplain #allowLongRounds may be long}. But once a
  * submission has waited for a receipt deadline, its member gets at least its reserved rate, however slow the lane is. While the lane
  * is full, a member that offers more than its reservation has no such claim, since it has its own lane besides.
  */
@@ -84,7 +84,7 @@ final class ReservationGate {
     /** What the lane had ordered while the last of its submissions to be ordered were under way. */
     private long orderedInRound;
 
-    private boolean isPrompt;
+    private boolean allowsLongRounds;
     private boolean ticking;
 
     /** @param awaitsBlocks is run whenever a submission waits for the news that the lane's batches are ordered */
@@ -138,9 +138,9 @@ final class ReservationGate {
         }
     }
 
-    /** Says whether the blocks have taken every batch of the lane that was due. A long round is then no sign of a queue. */
-    void setPrompt(boolean prompt) {
-        isPrompt = prompt;
+    /** A long round is no sign of a queue on a crowded machine, as long as the blocks take every batch of the lane that is due. */
+    void allowLongRounds(boolean allowed) {
+        allowsLongRounds = allowed;
     }
 
     void admit() {
@@ -158,7 +158,7 @@ final class ReservationGate {
                 .entrySet()
                 .removeIf(heavy ->
                         heavy.getValue() < clock.steadyMillis() - HEAVY_MILLIS && waitingBytesOf(heavy.getKey()) == 0);
-        long justOrdered = Math.max(lately.stream().mapToLong(Ordered::weight).sum(), isPrompt ? orderedInRound : 0);
+        long justOrdered = Math.max(lately.stream().mapToLong(Ordered::weight).sum(), allowsLongRounds ? orderedInRound : 0);
         long room = capacity.scaled(LEAST_HEAVY_WEIGHT)
                 + justOrdered * (full ? 0 : heavyMillis.size() > 1 ? 100 : LONE_PERCENT) / 100
                 - underWay.stream()

@@ -302,7 +302,7 @@ public final class SharedDisperser implements Disperser.Owner {
         long dueMillis = (isAtHalfPace() ? 4 : 2) * timing.tickMillis() + 3 * timing.delayMillis();
         long overdueWeight = disperser.weightCutBefore(segment.last().timeMillis() - dueMillis);
         backlogged = overdueWeight > identity.epoch().capacity().scaled(BACKLOG_WEIGHT);
-        gate.setPrompt(overdueWeight == 0);
+        gate.allowLongRounds(isAtHalfPace() && overdueWeight == 0);
         gate.admit();
     }
 
