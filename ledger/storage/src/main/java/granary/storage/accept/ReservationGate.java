@@ -158,7 +158,8 @@ final class ReservationGate {
                 .entrySet()
                 .removeIf(heavy ->
                         heavy.getValue() < clock.steadyMillis() - HEAVY_MILLIS && waitingBytesOf(heavy.getKey()) == 0);
-        long justOrdered = Math.max(lately.stream().mapToLong(Ordered::weight).sum(), allowsLongRounds ? orderedInRound : 0);
+        long justOrdered =
+                Math.max(lately.stream().mapToLong(Ordered::weight).sum(), allowsLongRounds ? orderedInRound : 0);
         long room = capacity.scaled(LEAST_HEAVY_WEIGHT)
                 + justOrdered * (full ? 0 : heavyMillis.size() > 1 ? 100 : LONE_PERCENT) / 100
                 - underWay.stream()

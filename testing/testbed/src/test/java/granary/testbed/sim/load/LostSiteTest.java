@@ -33,4 +33,19 @@ class LostSiteTest {
         assertThat(report.offered()).isBetween(225_000L, 235_000L).isEqualTo(report.saved());
         assertThat(report.late().perMillion()).isZero();
     }
+
+    @Test
+    void aMemberBeyondItsReservationStaysOnTheShortcutWhileItsDisperserIsDown() {
+        var kill = new PlannedFault(0, NodeFault.KILL, new FaultTarget.Range(TargetRole.STORAGE, 0, 0), 60_000);
+        var run = new LoadRun(LoadPlan.of(Hardware.links(40, 1000), 5000, 5)
+                .withSize(NetworkSize.SMALL)
+                .withWeight(LoadPlan.MAX_WEIGHT)
+                .withFaults(List.of(kill)));
+        run.at(1000, () -> run.setRate(0, 5000));
+
+        LoadReport report = run.run();
+
+        assertThat(report.saved()).isEqualTo(report.offered());
+        assertThat(run.clientOf(0).monitor().metric("client.in_own_lane")).isZero();
+    }
 }
