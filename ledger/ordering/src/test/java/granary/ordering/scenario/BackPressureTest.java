@@ -53,7 +53,7 @@ class BackPressureTest {
 
     /** Of four holders one may lie. It tells only the first orderer that it works at half pace. */
     @ParameterizedTest
-    @CsvSource({"2, false, 28000", "3, true, 57000", "3, false, 57000"})
+    @CsvSource({"2, false, 32000", "3, true, 65000", "3, false, 65000"})
     void theWindowsAreWideOnlyWhenEveryVoterAllowsForHalfPace(int slowHolders, boolean firstLies, long weight) {
         cluster.world.links().rewrite(envelope -> {
             boolean slow = IntStream.range(firstLies && envelope.to() != cluster.orderer(0) ? 1 : 0, slowHolders)
@@ -63,10 +63,10 @@ class BackPressureTest {
                     : envelope.message();
         });
         cluster.stallExecutionAt(0);
-        cluster.saturate(SHARED, 1000);
+        cluster.saturate(new MemberId(0), 1000);
         cluster.world.runFor(6000);
 
-        assertThat(cluster.weightOf(SHARED)).isEqualTo(weight);
+        assertThat(cluster.weightOf(new MemberId(0))).isEqualTo(weight);
         assertThat(cluster.failedViews()).isZero();
     }
 
