@@ -21,11 +21,11 @@ class LongRoundsTest {
     void aBurstAddsNothingToAWaitOfOverOneAndAHalfSeconds() {
         var executors = new FaultTarget.Range(TargetRole.EXECUTION, 0, 3);
         var run = new LoadRun(LoadPlan.of(Hardware.links(120, 1000), 15_000, 9)
-                .withSize(new NetworkSize(4, 9, 4))
+                .withSize(new NetworkSize(10, 18, 4))
                 .withWeight(LoadPlan.MAX_WEIGHT)
                 .withTraffic(ZipfSampler.Law.ZIPF, new LoadShape.Burst(2, 7, 40_000))
                 .withFaults(List.of(new PlannedFault(0, new LinkFault.Delay(250), executors, 60_000))));
-        run.world().nodes().forEach(node -> node.setCrowded(true));
+        run.world().processes().forEach(process -> process.setCrowded(true));
 
         LoadReport report = run.run();
 
