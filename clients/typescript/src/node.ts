@@ -24,8 +24,8 @@ export async function readKey(file: string): Promise<Signer> {
 /**
  * Keeps what is learnt of one network in a folder. A newer file is made before an older one is removed, so processes can
  * share the folder without a lock, and no crash can lose anything. The handovers are the lines of `handovers.COUNT`. The floor
- * is the name of an empty file: `HEIGHT.EPOCH`, or `HEIGHT` if the epoch is unknown. Earlier releases read only digits, so
- * `0HEIGHT` repeats the former for them.
+ * is the name of an empty file: `HEIGHT.EPOCH`, or `HEIGHT` if the epoch is unknown. A name with a leading zero is ignored: it is
+ * a copy that release 0.4 made for its predecessor.
  */
 export function folderStore(folder: string): ClientStore {
   const listed = async () => {
@@ -47,10 +47,10 @@ export function folderStore(folder: string): ClientStore {
   };
   const files = async () => {
     return (await listed())
-      .filter((name) => /^\d+(\.\d+)?$/.test(name))
+      .filter((name) => /^(0|[1-9]\d*)(\.\d+)?$/.test(name))
       .map((name) => {
         const [height, epoch] = name.split('.').map(Number) as [number, number?];
-        return { name, height, epoch, isRepeat: /^0\d/.test(name) };
+        return { name, height, epoch };
       });
   };
   return {
@@ -65,13 +65,12 @@ export function folderStore(folder: string): ClientStore {
       await Promise.all(shorter.map((count) => rm(listOf(count), { force: true })));
     },
     async load(ends = []) {
-      const kept = (await files()).filter(({ isRepeat }) => !isRepeat);
+      const kept = await files();
       return Math.max(0, ...kept.map(({ height, epoch }) => bindingPart(height, epoch, ends)));
     },
     async raise(height, epoch) {
-      const lower = (await files()).filter((kept) => kept.height < height && (kept.isRepeat || kept.epoch === epoch));
-      const names = epoch === undefined ? [`${height}`] : [`${height}.${epoch}`, `0${height}`];
-      await Promise.all(names.map((name) => sync(join(folder, name), 'a')));
+      const lower = (await files()).filter((kept) => kept.height < height && kept.epoch === epoch);
+      await sync(join(folder, epoch === undefined ? `${height}` : `${height}.${epoch}`), 'a');
       await sync(folder, 'r');
       await Promise.all(lower.map(({ name }) => rm(join(folder, name), { force: true })));
     },

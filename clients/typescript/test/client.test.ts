@@ -204,7 +204,7 @@ describe('a read', () => {
     await beside.account(2);
     await clientOf([accountReply(9, 2n)], folderStore(folder)).client.account(2);
 
-    assert.deepEqual((await readdir(folder)).sort(), ['09', '9.0']);
+    assert.deepEqual((await readdir(folder)).sort(), ['9.0']);
     await assert.rejects(beside.account(2), stale);
     await Promise.all([12, 30, 11, 29].map((height) => folderStore(folder).raise(height)));
     assert.equal(await folderStore(folder).load(), 30);

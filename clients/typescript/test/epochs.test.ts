@@ -236,6 +236,15 @@ describe('a client', () => {
     }
   });
 
+  test("reads release 0.4's floor, and not the copy of it that has no epoch", async (context) => {
+    const folder = await mkdtemp(join(tmpdir(), 'granary-floor-'));
+    context.after(() => rm(folder, { recursive: true }));
+    await Promise.all(['100.0', '0100'].map((name) => writeFile(join(folder, name), '')));
+
+    assert.equal(await folderStore(folder).load(), 100);
+    assert.ok((await folderStore(folder).load([50])) < 100);
+  });
+
   test('follows a feed into a new epoch only if its last entry stands (B2541)', async () => {
     const [sample] = decode(FeedProof, row('feed', 'epoch-0-present').proof).blocks.flatMap(({ entries }) => entries);
     assert.ok(sample);
