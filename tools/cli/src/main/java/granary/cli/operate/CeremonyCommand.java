@@ -5,7 +5,6 @@ import granary.cli.terminal.BaseCommand;
 import granary.cli.terminal.CommonOptions;
 import granary.cli.terminal.ExitCode;
 import granary.cli.terminal.TermsOptions;
-import granary.custody.KeyFiles;
 import granary.member.accounts.FoundingHoldings;
 import granary.member.ceremony.GenesisProposal;
 import granary.member.ceremony.GenesisSummary;
@@ -58,21 +57,7 @@ public final class CeremonyCommand extends BaseCommand {
     @Command(
             name = "key",
             description = "An account's holder, if it signs for itself: make a key, and print its public half.")
-    static final class Key extends BaseCommand implements Callable<Integer> {
-
-        @Parameters(paramLabel = "FILE", description = "Where the private key goes.")
-        Path file;
-
-        @Mixin
-        ProtectionOptions protection;
-
-        @Override
-        public Integer call() {
-            String key = KeyFiles.create(file, protection.chosen()).publicKey().toString();
-            common.print(Map.of("key", key), key);
-            return ExitCode.DONE;
-        }
-    }
+    static final class Key extends NewKeyCommand {}
 
     @Command(
             name = "init",

@@ -1,7 +1,6 @@
 package granary.cli.operate;
 
 import granary.cli.folder.LedgerAccess;
-import granary.cli.folder.ProtectionOptions;
 import granary.cli.terminal.BaseCommand;
 import granary.cli.terminal.CommonOptions;
 import granary.cli.terminal.ExitCode;
@@ -61,20 +60,7 @@ public final class CharterCommand extends BaseCommand {
             name = "key",
             description =
                     "Each member, on a machine that stays offline: make a governance key, and print its public half.")
-    static final class GovernanceKey extends BaseCommand implements Callable<Integer> {
-        @Parameters(paramLabel = "FILE", description = "Where the private key goes.")
-        Path file;
-
-        @Mixin
-        ProtectionOptions protection;
-
-        @Override
-        public Integer call() {
-            String key = KeyFiles.create(file, protection.chosen()).publicKey().toString();
-            common.print(Map.of("key", key), key);
-            return ExitCode.DONE;
-        }
-    }
+    static final class GovernanceKey extends NewKeyCommand {}
 
     @Command(
             name = "newcomer",
