@@ -103,10 +103,6 @@ public final class OldJournal implements AutoCloseable {
         return rows(NOTE_TABLE, prefix).map(row -> new Remark(nameOf(row), row.value()));
     }
 
-    public <T> Optional<T> remark(String key, Function<LayoutReader, T> read) {
-        return find(place(NOTE_TABLE, key).toArray(), read);
-    }
-
     /** Returns how the transaction ended, if the journal had learnt that. */
     Optional<OldOutcome> outcome(TransactionKey key) {
         byte[] place = new LayoutWriter()

@@ -6,10 +6,8 @@ import granary.client.keys.PaymentKeys;
 import granary.client.paidbefore.ForgottenKeys;
 import granary.protocol.keys.PaymentKey;
 import granary.protocol.keys.log.KeyUse;
-import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** A member's log of keys for bank files, with the secrets that name them. All of a process's files share one. */
@@ -24,11 +22,6 @@ public final class FileLog {
         Claimant claimant = keys.claimant();
         names = new FileKeys(claimant.secret());
         forgotten = ForgottenKeys.of(claimant);
-    }
-
-    /** Whether no file has used the message id, and nobody has cancelled it. */
-    public boolean isUnused(String messageId, Supplier<Duration> timeLeft) {
-        return message(keys.viewNow(timeLeft), messageId).isEmpty();
     }
 
     PaymentKeys keys() {

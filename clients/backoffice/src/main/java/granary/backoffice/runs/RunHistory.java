@@ -44,10 +44,6 @@ record RunHistory(
                 view.height());
     }
 
-    boolean exists() {
-        return cancelled || !versions.isEmpty() || !old.isEmpty();
-    }
-
     Optional<RunVersion> last() {
         return versions.isEmpty() ? Optional.empty() : Optional.of(versions.getLast());
     }

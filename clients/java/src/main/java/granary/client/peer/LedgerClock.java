@@ -104,11 +104,6 @@ public final class LedgerClock {
         return height >= 0 && clock.steadyMillis() - heardMillis <= CURRENT_MILLIS;
     }
 
-    /** Returns when the highest seal came, by the steady clock. */
-    public long heardMillis() {
-        return heardMillis;
-    }
-
     /** Whether blocks are slow. That tells of the network as a whole, and not of this client's own link. */
     public boolean isSlow() {
         return slow;

@@ -50,7 +50,7 @@ record RecoveryPromise(
                 : new RecoveryPromise(epoch, round, echoedHeight, adopted, given);
     }
 
-    /** The stop has a record of its own, so that an earlier release can read the rest. */
+    /** The stop has a record of its own, which the disks of earlier releases may lack. */
     Writes writes() {
         Writes writes = new Writes().put(LogTable.PROMISE.key(), encode());
         return stop == null ? writes.delete(LogTable.STOP.key()) : writes.put(LogTable.STOP.key(), stop.encode());

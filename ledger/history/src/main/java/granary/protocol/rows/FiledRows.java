@@ -40,10 +40,6 @@ final class FiledRows {
         this.layout = layout;
     }
 
-    RowLayout layout() {
-        return layout;
-    }
-
     /** From now on, damage to the database's rows of lower files costs only those rows. */
     void closeBelow(long number) {
         closedBelow = number;

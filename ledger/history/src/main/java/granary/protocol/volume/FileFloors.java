@@ -48,12 +48,7 @@ public final class FileFloors {
         }
     }
 
-    /** Deletes every file of this name's kind that has a lower number. The writes take effect with that. No floor falls by this. */
-    public void raiseTo(Host host, Name lowestKept, Writes writes) {
-        raise(host, new Name(lowestKept.kind(), 0), lowestKept.number(), writes);
-    }
-
-    /** Does the same within one series. */
+    /** Deletes every file of the series that has a lower number. The writes take effect with that. No floor falls by this. */
     public void raise(Host host, Name series, long lowestKept, Writes writes) {
         long floor = floors.merge(series, lowestKept, Math::max);
         writes.put(

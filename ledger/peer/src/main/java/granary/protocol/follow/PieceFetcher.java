@@ -256,12 +256,6 @@ public final class PieceFetcher {
         withPacks(PackedBatches::cancelAll);
     }
 
-    /** Whether an open fetch is waiting for this answer. */
-    public boolean awaits(Peer sender, Pieces answer) {
-        Fetch fetch = fetches.get(answer.batch());
-        return fetch != null && (fetch.open.awaits(sender) || fetch.leavers.contains(sender));
-    }
-
     public void receive(Peer sender, PiecesAnswer answer) {
         switch (answer) {
             case Pieces ofOne -> onPieces(sender, ofOne);

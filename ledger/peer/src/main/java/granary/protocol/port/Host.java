@@ -9,10 +9,6 @@ import java.util.random.RandomGenerator;
  */
 public record Host(
         Clock clock, Network network, Workers workers, Monitor monitor, RandomGenerator random, Membership membership) {
-    public Host with(Clock other) {
-        return new Host(other, network, workers, monitor, random, membership);
-    }
-
     public Host with(Network other) {
         return new Host(clock, other, workers, monitor, random, membership);
     }

@@ -13,7 +13,6 @@ import java.util.Objects;
  */
 public final class PackedEntries {
     private static final int ACCOUNT_OFFSET = Hash.BYTES;
-    private static final int MEMBER_OFFSET = ACCOUNT_OFFSET + Long.BYTES;
 
     private final Bytes bytes;
 
@@ -49,10 +48,6 @@ public final class PackedEntries {
 
     public long account(int index) {
         return from(index, ACCOUNT_OFFSET).i64();
-    }
-
-    public int member(int index) {
-        return from(index, MEMBER_OFFSET).u16();
     }
 
     /** The entries' hashes, back to back. */

@@ -5,7 +5,6 @@ import granary.protocol.codec.LayoutReader;
 import granary.protocol.codec.LayoutWriter;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.crypto.Hash;
-import granary.protocol.crypto.MerkleJoinCache;
 import granary.protocol.crypto.MerklePath;
 import granary.protocol.crypto.MerkleTree;
 import granary.protocol.crypto.Signature;
@@ -14,7 +13,6 @@ import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.Signable;
 import java.util.Arrays;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A signature on the Merkle root of up to 128 transaction bodies, with one body's path to that root. The path is empty
@@ -71,12 +69,6 @@ public record Authorisation(Signature signature, int index, int bodies, MerklePa
 
     public static Authorisation read(LayoutReader in) {
         return new Authorisation(Signature.read(in), in.u8(), in.u8(), MerklePath.read(in));
-    }
-
-    /** Returns what must have been signed for this to authorise the body, or null if the path has the wrong length. */
-    public @Nullable Signable statementFor(Hash bodyHash, MerkleJoinCache joins) {
-        Hash root = path.rootFrom(bodyHash, index, bodies, joins);
-        return root == null ? null : new Signable.About(Signable.Kind.TRANSACTIONS, root);
     }
 
     @Override

@@ -10,11 +10,9 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,8 +32,6 @@ public final class DataFolder implements AutoCloseable {
     private static final String LOCK = "lock";
     private static final String WRITE_TEST = "write-test";
     private static final String DATABASE_LOCK = DATABASE + "/LOCK";
-    private static final Duration RELEASE_WAIT = Duration.ofSeconds(5);
-    private static final Duration RELEASE_POLL = Duration.ofMillis(10);
 
     private final Path path;
     private final Layer layer;
@@ -98,22 +94,6 @@ public final class DataFolder implements AutoCloseable {
         }
         throw new DiskFailedException(
                 "a node is running on " + realPath + ". Stop it first, or ask it with: granary status");
-    }
-
-    /**
-     * Waits a little for a process that is ending to let go of the folder. A killed one loses its locks one after another.
-     * No other thread may be about to lock the folder.
-     */
-    public static void awaitRelease(Path folder) throws IOException {
-        if (Files.notExists(folder)) {
-            return;
-        }
-        Path real = folder.toRealPath();
-        long end = System.nanoTime() + RELEASE_WAIT.toNanos();
-        while ((HELD.contains(real) || isLocked(real.resolve(LOCK)) || isLocked(real.resolve(DATABASE_LOCK)))
-                && System.nanoTime() - end < 0) {
-            LockSupport.parkNanos(RELEASE_POLL.toNanos());
-        }
     }
 
     private static boolean isLocked(Path lock) throws IOException {

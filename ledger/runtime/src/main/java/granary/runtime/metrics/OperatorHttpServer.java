@@ -1,6 +1,5 @@
 package granary.runtime.metrics;
 
-import granary.protocol.genesis.Seat;
 import granary.runtime.link.Transport;
 import granary.runtime.monitor.ThrottledLog;
 import io.netty.buffer.UnpooledByteBufAllocator;
@@ -44,10 +43,6 @@ public final class OperatorHttpServer implements AutoCloseable {
     private OperatorHttpServer(ObservedNode node, InetSocketAddress address) {
         this.node = node;
         this.address = address;
-    }
-
-    public static int usualPort(Seat seat) {
-        return usualPort(seat.port());
     }
 
     public static int usualPort(int nodePort) {

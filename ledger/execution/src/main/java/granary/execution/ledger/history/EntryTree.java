@@ -38,11 +38,6 @@ public final class EntryTree {
         return tree.root();
     }
 
-    /** Returns an entry's leaf hash, which is also its account's head after the entry. */
-    public Hash hash(int index) {
-        return tree.leaf(Objects.checkIndex(index, count()));
-    }
-
     public MerklePath path(int index) {
         return tree.path(0, Objects.checkIndex(index, count()));
     }
