@@ -112,13 +112,13 @@ public final class ClosedHistory {
         if (lowestKept <= before) {
             return;
         }
-        Writes writes = damaged.forget(series, lowestKept, new Writes());
+        Writes writes = FileCatalogue.DAMAGED.removeBetween(new Writes(), series, lowestKept);
         FileCatalogue.FILED.removeBetween(writes, series, lowestKept);
         layoutOf(series.kind())
                 .ifPresent(layout -> layout.tables()
                         .forEach(table -> writes.deleteRange(
                                 layout.firstKey(table, series.number()), layout.firstKey(table, lowestKept))));
-        disk.floors().raise(host, series, lowestKept, writes.append(then));
+        disk.floors().raise(host, series, lowestKept, writes.append(then), () -> damaged.forget(series, lowestKept));
         layoutOf(series.kind())
                 .ifPresent(layout -> disk.write(
                         new Writes(),

@@ -92,11 +92,10 @@ public final class DamagedFiles {
         }
     }
 
-    /** Adds to the writes that the files from this one up to that number need no repair. */
-    Writes forget(Name first, long until, Writes writes) {
+    /** The files from this one up to that number need no repair, now that the disk has synced a floor above them. */
+    void forget(Name first, long until) {
         requireNonNull(byKind.get(first.kind())).subSet(first.number(), until).clear();
         beyondRepair.subSet(first, new Name(first.kind(), until)).clear();
-        return FileCatalogue.DAMAGED.removeBetween(writes, first, until);
     }
 
     /** Adds to the writes that the file is there, and sound. */

@@ -49,7 +49,7 @@ public final class FileFloors {
     }
 
     /** Deletes every file of the series that has a lower number. The writes take effect with that. No floor falls by this. */
-    public void raise(Host host, Name series, long lowestKept, Writes writes) {
+    public void raise(Host host, Name series, long lowestKept, Writes writes, Runnable synced) {
         long floor = floors.merge(series, lowestKept, Math::max);
         writes.put(
                 keyOf(series),
@@ -58,7 +58,10 @@ public final class FileFloors {
                         .i64(series.number())
                         .i64(floor)
                         .toArray());
-        disk.sync(writes, () -> deleteBelow(host, series, floor));
+        disk.sync(writes, () -> {
+            synced.run();
+            deleteBelow(host, series, floor);
+        });
     }
 
     /** Forgets every floor, so that the deleted files can be made again. They must be on no list. */

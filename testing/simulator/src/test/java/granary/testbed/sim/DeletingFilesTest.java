@@ -131,6 +131,20 @@ class DeletingFilesTest {
         assertThat(FileInventory.flawedFiles(node.disk().inspect(), Map.of())).containsExactly("rows 4 is missing");
     }
 
+    /** B3151. The node counts as intact from then on, which a loss of power must not undo. */
+    @Test
+    void aDamagedFileIsForgottenOnlyOnceTheFloorAboveItIsSynced() {
+        files.remove(LAYOUT.nameOf(2));
+        world.runUntil(() -> keeper().history().damaged().count() == 1, 15_000);
+
+        keeper().history().deleteBelow(FLOOR);
+        world.runUntil(() -> keeper().history().damaged().count() == 0);
+        node.cutPower();
+        node.start();
+
+        assertThat(keeper().history().floorOf(KIND)).isEqualTo(FLOOR.number());
+    }
+
     private Keeper keeper() {
         return node.machine(Keeper.class);
     }
