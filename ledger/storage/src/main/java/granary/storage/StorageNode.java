@@ -238,7 +238,7 @@ public final class StorageNode implements NodeMachine {
                         "it has left, and only serves its pieces")
                 : StartStatus.amend(
                         withVolumes(readiness.status()),
-                        hasReadAll(),
+                        hasReadAll() && packer.hasPrunableBlocksBelow(readiness.completeHeight()),
                         readiness.hasMetLoss() || catalogue.hasLacked() || scrubber.hasMetDamage());
     }
 
@@ -253,7 +253,10 @@ public final class StorageNode implements NodeMachine {
 
     @Override
     public boolean isComplete() {
-        return hasReadAll() && retention.isComplete() && !packer.lacksVolumeThrough(openingHeight);
+        return hasReadAll()
+                && retention.isComplete()
+                && !packer.lacksVolumeThrough(openingHeight)
+                && packer.hasPrunableBlocksBelow(openingHeight);
     }
 
     private boolean hasReadAll() {

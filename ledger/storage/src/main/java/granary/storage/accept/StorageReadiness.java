@@ -66,6 +66,7 @@ public final class StorageReadiness {
     /** The gaps before this number are in its history: they are from before it last caught up with the chain. */
     private long historyEnd;
 
+    private long completeHeight;
     private boolean extendingHistory = true;
     private Completeness completeness = Completeness.INCOMPLETE;
 
@@ -108,6 +109,11 @@ public final class StorageReadiness {
 
     public boolean isComplete() {
         return completeness == Completeness.COMPLETE;
+    }
+
+    /** The height that it had followed when it last became complete. It can have lost nothing above that. */
+    public long completeHeight() {
+        return completeHeight;
     }
 
     public boolean isAtTip() {
@@ -212,6 +218,7 @@ public final class StorageReadiness {
     private void complete() {
         wasLost |= lost;
         lost = false;
+        completeHeight = pieceStore.followed().height();
         completeness = Completeness.SYNCING;
         disk.sync(new Writes().delete(StorageTable.LOSS.first()), () -> {
             if (completeness == Completeness.SYNCING) {

@@ -144,6 +144,17 @@ public final class VolumePacker {
         return catalogue.lacking().ceiling(0) <= parts.volumes().of(height);
     }
 
+    /**
+     * Whether the ledger has never pruned, or the node has the packs of all the volumes that end below this height. The pieces in the
+     * database are no substitute, since only a pack has a share of the blocks, which the orderers may have deleted.
+     */
+    public boolean hasPrunableBlocksBelow(long height) {
+        return !parts.packs().haveManifests()
+                || NumberRanges.of(0, parts.volumes().of(height))
+                        .minus(catalogue.sound())
+                        .isEmpty();
+    }
+
     /** Says for an operator what keeps the closed volumes from being intact and packed. It is empty if nothing does. */
     public String detail() {
         var words = new ArrayList<String>();

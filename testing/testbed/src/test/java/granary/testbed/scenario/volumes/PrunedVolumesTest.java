@@ -237,6 +237,41 @@ class PrunedVolumesTest {
         audit();
     }
 
+    /** B3150. The chain is too young for a jump, so the newcomers fetch every piece, and lack only their shares of the blocks. */
+    @Test
+    void leaversStayUntilTheNewcomersHavePackedWhatMayBePruned() {
+        packing.payFor(2000);
+        SimAmendment all = ledger.replacing(
+                        ledger.storage().stream().map(SimNode::id).toList())
+                .begin();
+        all.newcomers().forEach(newcomer -> newcomer.disk().files().setRoom(0));
+        world.runUntil(all::isEnacted);
+
+        assertThat(world.reaches(
+                        () -> all.leavers().stream().anyMatch(leaver -> leaver.role() == Role.RETIRED), 45_000))
+                .isFalse();
+
+        all.newcomers().forEach(newcomer -> newcomer.disk().files().setRoom(Long.MAX_VALUE));
+        world.runUntil(() -> all.leavers().stream().allMatch(leaver -> leaver.role() == Role.RETIRED), 120_000);
+        ledger.checkers().pruned().rebuildFirst(awaitPruned());
+    }
+
+    /** B3150. Holders that are wiped in turn would otherwise lose every share of the blocks. */
+    @Test
+    void aWipedHolderIsNotVerifiedUntilItHasPackedWhatMayBePruned() {
+        packing.payFor(2000);
+        SimNode node = ledger.storage().getLast();
+        node.wipe();
+        node.disk().files().setRoom(0);
+
+        assertThat(world.reaches(node::isVerified, 60_000)).isFalse();
+
+        long volumes = packing.closedVolumes();
+        node.disk().files().setRoom(Long.MAX_VALUE);
+        world.runUntil(node::isVerified, 120_000);
+        assertThat(ledger.checkers().packs().hasPacked(node, volumes / 2)).isTrue();
+    }
+
     @ParameterizedTest
     @EnumSource
     void allHoldersLosePowerAtOneStepOfRepairingAPrunedVolume(SimFiles.Step step) {
