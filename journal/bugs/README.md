@@ -621,6 +621,8 @@ Each file says how its bug showed, what caused it, how it was fixed, what that c
 | [B2991](B2991-ready-on-answers-that-did-not-verify.md) | An orderer was ready on answers that it could not verify | fixed |
 | [B3050](B3050-liars-could-split-the-manifests.md) | Liars could give honest holders different manifests | fixed |
 | [B3051](B3051-a-silent-holder-slowed-packing.md) | A silent holder made packing fall behind | fixed |
+| [B3150](B3150-holders-replaced-before-packing.md) | Holders could be replaced before their successors had any share of the pruned blocks | fixed |
+| [B3151](B3151-ready-before-the-floor-was-synced.md) | A node was ready a moment before its floor was synced | fixed |
 
 ## What the fixes cost together
 
@@ -664,5 +666,3 @@ The whole round was then timed in the same way. The host kept back processors in
 | Executors' cores | 5.5 (5.4 to 7.1) | 5.8 (5.5 to 6.7) |
 
 Every transfer was saved, with no violation. So the fixes cost orderers about 30% more work, and the median wait was higher in each pair, by 3 to 10%. The p99 was higher in each too, by 9 to 98%, which three runs cannot narrow.
-| [B3150](B3150-holders-replaced-before-packing.md) | Holders could be replaced before their successors had any share of the pruned blocks | fixed |
-| [B3151](B3151-ready-before-the-floor-was-synced.md) | A node was ready a moment before its floor was synced | fixed |
