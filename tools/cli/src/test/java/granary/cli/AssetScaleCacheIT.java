@@ -3,10 +3,12 @@ package granary.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import granary.gateway.api.CacheProbe;
+import granary.testkit.Cores;
 import granary.testkit.Slow;
 import org.junit.jupiter.api.Test;
 
 @Slow
+@Cores(2)
 class AssetScaleCacheIT extends GatewayFixture {
     /** B2453. */
     @Test

@@ -2,6 +2,7 @@ package granary.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import granary.testkit.Cores;
 import granary.testkit.Slow;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -13,8 +14,9 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /** This release's nodes go on with a ledger that 0.2.0 stored. */
-@Slow(seconds = 120)
+@Slow(seconds = 300)
 @Timeout(600)
+@Cores(2)
 class OldLedgerIT {
     @Test
     void itOpensWholeAndGoesOnAlsoBesideAnotherCopyOfItself(@TempDir Path dir) throws Exception {

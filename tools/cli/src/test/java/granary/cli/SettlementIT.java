@@ -12,6 +12,7 @@ import granary.protocol.crypto.Hash;
 import granary.protocol.genesis.Timing;
 import granary.protocol.transaction.TransactionId;
 import granary.protocol.transaction.TransactionKey;
+import granary.testkit.Cores;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -38,6 +39,7 @@ import tools.jackson.databind.node.ObjectNode;
 /** Assets, accounts, holds, trades and files of payments, from the command line, on one small network of real processes. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 @Timeout(900)
+@Cores(2)
 class SettlementIT {
     private static final String USD = "USD@40";
 

@@ -9,6 +9,7 @@ import granary.protocol.port.Writes;
 import granary.runtime.disk.BlockingStore;
 import granary.runtime.disk.DataFolder;
 import granary.runtime.disk.Folders;
+import granary.testkit.Cores;
 import granary.testkit.Slow;
 import java.io.IOException;
 import java.net.http.HttpRequest;
@@ -34,8 +35,9 @@ import tools.jackson.databind.json.JsonMapper;
  * The journals of 0.2.0 are older than the ledger when it is upgraded. The gateway's lacks some requests, and every
  * answer. That of {@code pay} is lost, and of its runs' own files only the first is left.
  */
-@Slow(seconds = 80)
+@Slow(seconds = 130)
 @Timeout(600)
+@Cores(2)
 class StaleOldJournalsIT {
     private static final String ANSWER = "//GrpSts | //TxSts | //Cd | //AcctSvcrRef | //AccptncDtTm";
 

@@ -38,7 +38,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-@Slow
+@Slow(seconds = 105)
 class ClosedHistoryTest {
     private static final int VOLUME_BLOCKS = 8;
     private static final int KEYS_FOR_A_FILE = KeyLogPage.ENTRIES + 1;

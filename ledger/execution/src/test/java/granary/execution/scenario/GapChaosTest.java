@@ -27,7 +27,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * One executor misses long stretches, and its peers serve older results only by spells. So it has several gaps, and
  * replays, backfills, snapshots, crashes and power cuts fall among each other.
  */
-@Slow
+@Slow(seconds = 115)
 class GapChaosTest {
     private static final int STEPS = 40;
 

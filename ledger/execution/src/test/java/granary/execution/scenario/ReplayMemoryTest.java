@@ -14,7 +14,7 @@ import granary.testkit.Slow;
 import org.junit.jupiter.api.Test;
 
 /** What an executor holds in memory must not grow with history, or a long replay can never end. */
-@Slow
+@Slow(seconds = 70)
 class ReplayMemoryTest {
     private static final int HISTORY_BLOCKS = 3000;
 

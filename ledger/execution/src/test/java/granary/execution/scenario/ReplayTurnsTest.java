@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Test;
  * An executor that finds no source for older results replays history for them. Whatever four Byzantine executors do, that
  * must not take the layer out of service for as long as history takes.
  */
-@Slow
+@Slow(seconds = 120)
 class ReplayTurnsTest {
     private static final long HISTORY_MILLIS = 10 * 60_000;
     private static final long OUTAGE_MILLIS = 80_000;

@@ -13,7 +13,7 @@ import granary.testkit.Slow;
 import org.junit.jupiter.api.Test;
 
 /** Of f + 1 indexers, f are Byzantine, and the honest one has a hole because it was down for a while. */
-@Slow
+@Slow(seconds = 80)
 class SlowIndexerTest {
     private static final long OUTAGE_MILLIS = 20 * 60_000;
     private static final ChunkQuery NOT_HELD = new ChunkQuery.Entries(1L << 40, 1L << 40, 0);

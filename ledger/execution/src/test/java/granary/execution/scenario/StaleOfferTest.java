@@ -11,7 +11,7 @@ import granary.testkit.Slow;
 import org.junit.jupiter.api.Test;
 
 /** A wiped executor asks for offers while the honest executors' answers are late, once, by two and a half seconds. */
-@Slow
+@Slow(seconds = 70)
 class StaleOfferTest {
     private static final long HISTORY_MILLIS = 15 * 60_000;
 

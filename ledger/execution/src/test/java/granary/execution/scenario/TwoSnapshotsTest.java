@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Test;
  * Partitions make honest executors take a second snapshot before they have filled the gap that the first one left. No
  * disk is lost, and four executors at most are faulty: they ignore requests for older results, and in the end they die.
  */
-@Slow
+@Slow(seconds = 110)
 class TwoSnapshotsTest {
     private static final long OUTAGE_MILLIS = 80_000;
     private static final long HOUR_MILLIS = 3_600_000;

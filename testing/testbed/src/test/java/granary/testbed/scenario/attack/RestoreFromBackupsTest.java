@@ -40,7 +40,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Too many orderers lose their disks or marks at once. After the members' recovery, every one of them holds each block that was final on any node. */
-@Slow
+@Slow(seconds = 100)
 class RestoreFromBackupsTest {
     static LongStream seeds() {
         return LongStream.range(0, Long.getLong("sweep.seeds", 30));
