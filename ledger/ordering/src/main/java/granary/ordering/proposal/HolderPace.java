@@ -30,10 +30,10 @@ public final class HolderPace {
     }
 
     long leaderTickMillis() {
-        return isHalvedForLeader() ? 2 * tickMillis : tickMillis;
+        return tickMillis;
     }
 
     long voterTickMillis() {
-        return isHalvedForVoter() ? 2 * tickMillis : tickMillis;
+        return tickMillis;
     }
 }
