@@ -30,10 +30,10 @@ public final class HolderPace {
     }
 
     long leaderTickMillis() {
-        return tickMillis;
+        return isHalvedForLeader() ? 2 * tickMillis : tickMillis;
     }
 
     long voterTickMillis() {
-        return tickMillis;
+        return isHalvedForVoter() ? 2 * tickMillis : tickMillis;
     }
 }

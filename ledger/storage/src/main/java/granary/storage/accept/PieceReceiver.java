@@ -121,7 +121,7 @@ public final class PieceReceiver {
     }
 
     private void take(Peer sender, BatchKey key, Store store) {
-        boolean atHalfPace = false;
+        boolean atHalfPace = host.workers().isCrowded();
         long tickMillis = (atHalfPace ? 2 : 1) * identity.epoch().timing().tickMillis();
         BatchHeader header = store.signedHeader().header();
         boolean isPrompt = !quotas.givesWay(header.disperser());

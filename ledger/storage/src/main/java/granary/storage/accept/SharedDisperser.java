@@ -299,10 +299,10 @@ public final class SharedDisperser implements Disperser.Owner {
         }
         // A batch that is certified and proposed without delay is in a block within this time.
         Timing timing = identity.epoch().timing();
-        long dueMillis = (host.workers().isCrowded() ? 4 : 2) * timing.tickMillis() + 3 * timing.delayMillis();
+        long dueMillis = (isAtHalfPace() ? 4 : 2) * timing.tickMillis() + 3 * timing.delayMillis();
         long overdueWeight = disperser.weightCutBefore(segment.last().timeMillis() - dueMillis);
         backlogged = overdueWeight > identity.epoch().capacity().scaled(BACKLOG_WEIGHT);
-        gate.allowLongRounds(host.workers().isCrowded() && overdueWeight == 0);
+        gate.allowLongRounds(isAtHalfPace() && overdueWeight == 0);
         gate.admit();
     }
 
@@ -325,7 +325,7 @@ public final class SharedDisperser implements Disperser.Owner {
     /** Most of a tick's cost does not depend on its transfers, so on a crowded machine half the ticks carry more. */
     @Override
     public boolean isAtHalfPace() {
-        return false;
+        return host.workers().isCrowded();
     }
 
     /** While the lane's batches wait for the ledger, a transfer waits in any case, and costs less in a larger batch. */
