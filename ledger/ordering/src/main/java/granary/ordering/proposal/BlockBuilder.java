@@ -56,7 +56,7 @@ public final class BlockBuilder {
         this.host = host;
         this.pool = pool;
         this.pressure = pressure;
-        room = new RoomReservations(verifier.epoch());
+        room = new RoomReservations(verifier.epoch(), host.workers());
         dearBatches = new DearBatches(verifier.epoch(), host);
         limit = new CertificateLimit(verifier.epoch());
     }

@@ -5,6 +5,8 @@ import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.MemberId;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Principal;
+import granary.protocol.message.StorageMessage;
+import granary.protocol.port.Workers;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -38,6 +40,7 @@ final class RoomReservations {
     private static final int MAX_UNPLACED = 8;
 
     private final Epoch epoch;
+    private final Workers workers;
     private final long bytesPerSecond;
 
     /** For each lane, the time by the steady clock at which it has earned all that it has paid. */
@@ -48,8 +51,9 @@ final class RoomReservations {
 
     private long nextPlace;
 
-    RoomReservations(Epoch epoch) {
+    RoomReservations(Epoch epoch, Workers workers) {
         this.epoch = epoch;
+        this.workers = workers;
         bytesPerSecond = Math.ceilDiv(
                 1000L * AvailabilityCertificate.maxBytes(epoch.storage()),
                 TICKS_PER_BLOCK * epoch.timing().tickMillis() * epoch.lanes().size());
@@ -70,7 +74,9 @@ final class RoomReservations {
             unplaced.merge(lane, entry.hasPlace() || isFree ? 0 : 1, Integer::sum);
         }
         int most = Math.max(MAX_UNPLACED, 2 * ofMedianMember(unplaced));
-        unplaced.values().removeIf(count -> count <= most);
+        // On a crowded machine a busy disperser's batches are ragged, and cost more than its lane earns.
+        int mostShared = workers.isCrowded() ? Math.max(most, StorageMessage.maxUnderWay(epoch.capacity())) : most;
+        unplaced.entrySet().removeIf(lane -> lane.getValue() <= (lane.getKey() instanceof NodeId ? mostShared : most));
         return unplaced.keySet();
     }
 

@@ -20,6 +20,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Each batch here has a quorum of signatures of its own, so fourteen fill a certificate. */
 class LargeBlocksTest {
@@ -127,6 +129,24 @@ class LargeBlocksTest {
         assertThat(cluster.chain().stream().filter(block -> !block.isEmpty()).limit(4))
                 .hasSize(4)
                 .allMatch(block -> block.bytes() > FULL_BYTES);
+    }
+
+    /** An honest disperser has at most 32 batches under way. */
+    @ParameterizedTest
+    @CsvSource({"true, 32, true", "true, 64, false", "false, 32, false"})
+    void onACrowdedMachineAnHonestDispersersBacklogFillsABlock(boolean crowded, int batches, boolean fills) {
+        cluster.orderers().forEach(orderer -> orderer.setCrowded(crowded));
+        cluster.batches
+                .several(batches, cluster.world.genesis().dispersers().getFirst(), 100)
+                .forEach(cluster::offer);
+
+        cluster.world.runFor(500);
+
+        Block first = cluster.chain().stream()
+                .filter(block -> !block.isEmpty())
+                .findFirst()
+                .orElseThrow();
+        assertThat(first.bytes() > FULL_BYTES).isEqualTo(fills);
     }
 
     @Test
