@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import granary.cli.GatewayCaller.Reply;
 import granary.runtime.disk.Folders;
+import granary.testkit.Cores;
 import granary.testkit.Slow;
 import java.io.IOException;
 import java.net.http.HttpRequest;
@@ -17,8 +18,9 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /** The gateway's journal of 0.2.0 is lost before the upgrade, so only the traces in the ledger's ids name its keys. */
-@Slow(seconds = 70)
+@Slow(seconds = 110)
 @Timeout(600)
+@Cores(2)
 class LostOldJournalIT {
     @Test
     void noOldKeyPaysAgainAndEachRetryGetsItsOldAnswer(@TempDir Path dir) throws IOException, InterruptedException {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import granary.cli.terminal.ExitCode;
 import granary.runtime.disk.Folders;
+import granary.testkit.Cores;
 import granary.testkit.Slow;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -15,8 +16,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The bank files that 0.2.0 paid, after an upgrade that has their journal, and after one that has only the ledger. */
-@Slow(seconds = 180)
+@Slow(seconds = 200)
 @Timeout(value = 600, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+@Cores(2)
 class OldBankFilesIT {
     private static final String ANSWER = "//GrpSts | //TxSts | //Cd | //AcctSvcrRef | //AccptncDtTm";
 

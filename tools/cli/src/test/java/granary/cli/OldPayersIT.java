@@ -9,6 +9,7 @@ import granary.client.keys.KeyAnswer;
 import granary.client.keys.KeyedPayer;
 import granary.migrate.OldJournal;
 import granary.protocol.transaction.TransactionBody;
+import granary.testkit.Cores;
 import granary.testkit.Slow;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -17,7 +18,8 @@ import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 /** The payers of 0.2.0, which kept what they had paid in journals of their own. */
-@Slow(seconds = 80)
+@Slow(seconds = 150)
+@Cores(2)
 class OldPayersIT extends OldPayers {
     @Override
     String build() {
