@@ -5,7 +5,7 @@ classes had at the time; [the note on names](names.md) gives the present ones. T
 
 | | |
 |---|---|
-| The whole | [three layers](three-layers.md), [one requester](requester.md), [ready and verified](ready-and-verified.md), [lanes and the bound](lanes.md), [its rules in full](rules-of-the-bound.md), [three replicas](three-replicas.md), [the first upgrade](first-upgrade.md), [the waits that still miss](remaining-waits.md), [machines and ports](ports.md), [the runtime](runtime.md), [proxies, names and the release](surroundings.md), [receipts](receipts.md), [metering](metering.md), [what is written by hand](written-by-hand.md) |
+| The whole | [three layers](three-layers.md), [one requester](requester.md), [ready and verified](ready-and-verified.md), [lanes and the bound](lanes.md), [its rules in full](rules-of-the-bound.md), [three replicas](three-replicas.md), [the first upgrade](first-upgrade.md), [the code for old releases](old-releases.md), [the waits that still miss](remaining-waits.md), [machines and ports](ports.md), [the runtime](runtime.md), [proxies, names and the release](surroundings.md), [receipts](receipts.md), [metering](metering.md), [what is written by hand](written-by-hand.md) |
 | Arithmetic | [the signature rule](signature-rule.md), [batch verification](batch-verification.md), [the field in doubles](field-in-doubles.md), [hashing in groups](hashing-in-groups.md), [square roots as hints](signature-hints.md), [lists or BLS](certificate-signatures.md), [the erasure code](erasure-code.md) |
 | Storage | [the batch budget](batch-budget.md), [batch size](batch-size.md), [healing](healing.md), [fetching in bulk](bulk-fetching.md), [the cost of a batch](cost-of-a-batch.md), [chosen forwarders](chosen-forwarders.md), [the onset of a flood](onset.md), [missed pieces](missed-pieces.md), [lanes with a backlog](backlogged-lanes.md), [joint signatures](joint-signatures.md), [packs](packs.md), [manifests and pruning](manifests.md), [salvage](salvage.md), [one history store](one-history-store.md), [measuring age](measuring-age.md) |
 | Ordering | [Simplex](simplex.md), [collecting votes](vote-collection.md), [and doing so again](collected-votes.md), [large blocks in pieces](coded-proposals.md), [the deadline on a crowded machine](crowded-deadline.md), [late blocks](late-blocks.md), [dead leaders, backlogs and the spare](leaders-and-backlogs.md), [leader timers](leader-timers.md), [the order of leaders](leader-order.md), [the shortcut while executors catch up](shortcut-while-catching-up.md), [early acknowledgements and proposals](early-ticks.md), [the fence](fence.md), [recovery from the executors' logs](recovery-from-logs.md), [recovery as a change of epoch](epoch-recovery.md), [replacing nodes under load](replacing-under-load.md), [epochs](epochs.md), [their design](epochs-design.md), [their verifiers](epoch-verifiers.md), [their links](epoch-links.md), [storage and execution](epoch-data.md), [their ordering and commands](epoch-ordering.md), [members and observers](epoch-members.md), [upgrades](epoch-upgrades.md), [the size of receipts](epoch-receipts.md), [attempts on them](attempts-on-epochs.md) |

@@ -38,6 +38,31 @@ A second run of `.ci/run`, while other builds took half the machine (load 115 to
 
 Networks of real processes now hold about two thirds of all core-seconds, because each keeps four cores while it mostly waits. Three cores each would be the next step. We kept four, since a limit missed by chance costs more than a minute does.
 
+## Eighteen minutes, missed
+
+By release 0.5.0 the run had 234 parts and took 1,767 s after the build. The goal was 1,080 s, with no check dropped or loosened.
+
+**The order is not the limit.** The parts held 52,941 core-seconds, which is 94% of what 32 cores give in that time, so no order can end before 1,654 s.
+Replaying the log's times in other orders gave 1,697 to 1,776 s, and 1,785 to 1,803 s on another run's times, against 1,816. The last minute and a half was spent on a few scenarios of about 100 s that had no estimate. They have one now.
+
+**The 70 parts with four cores hold 79% of the total.** Seven of them were run on two cores, which other work used too. All passed.
+
+| Test | Seconds on four cores | CPU seconds, with its nodes | Seconds on two shared cores |
+|---|---:|---:|---:|
+| `SettlementIT` | 312 | 527 | 455 |
+| `OldLedgerIT` | 233 | 513 | 398 |
+| `OldBankFilesIT` | 166 | 329 | 241 |
+| `OldPayersIT` | 96 | 262 | 235 |
+| `StaleOldJournalsIT` | 90 | 209 | 204 |
+| `LostOldJournalIT` | 87 | 180 | 137 |
+| `AssetScaleCacheIT` | 39 | 148, with the making of the class cache | 83 |
+
+So they use about 55% of four cores. None makes a node fail or times anything, and they now get two. With the estimates, that should save one to two minutes.
+`InterbankIT` and `SpoiledRepeatsIT` were tried too, and stopped after four minutes with under a quarter of their tests done. They keep four.
+
+Eighteen minutes would need all 70 on about two cores, and even then the work might not fit: at 55% it is 23,000 core-seconds, beside 11,000 for the other parts, of 34,560.
+Many of them kill or pause nodes and then expect an answer within a limit, so crowding them would make CI fail by chance. We kept their cores. The ways left are a larger machine, or fewer starts of a network.
+
 ## Ports
 
 A local network guards its ports only while a command works with it. A test that stops a network could therefore find its ports taken by another test's.
