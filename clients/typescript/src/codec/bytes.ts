@@ -28,6 +28,13 @@ export function fromHex(text: string): Uint8Array {
   return bytes;
 }
 
+/** For public bytes that go to Node and are not kept. An array of their own would cost an allocation outside the heap. */
+export function fromHexPooled(text: string): Uint8Array {
+  const bytes = nodeBuffer?.allocUnsafe(text.length >> 1) ?? new Uint8Array(text.length >> 1);
+  hexInto(text, bytes, 0);
+  return bytes;
+}
+
 /** Decodes in place, which no library does strictly. */
 export function hexInto(text: string, target: Uint8Array, start: number): void {
   wellFormed(typeof text === 'string' && text.length % 2 === 0, NOT_HEX);

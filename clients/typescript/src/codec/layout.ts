@@ -91,10 +91,6 @@ function doesNotFit(value: bigint | number, bits: number): MalformedError {
   return new MalformedError(`${value} does not fit in ${bits} bits`);
 }
 
-function asNumber(layout: Layout<bigint>): Layout<number> {
-  return checked(converted(layout, Number, BigInt), Number.isSafeInteger, NOT_WHOLE);
-}
-
 export const u8 = short(1, (value) => value & 0xff);
 export const u16 = short(2, (value) => value & 0xffff);
 export const i32 = short(4, (value) => value | 0);
@@ -103,7 +99,18 @@ export const i64 = long(2);
 /** A sum of amounts. */
 export const i128 = long(4);
 /** An `i64` that the ledger counts out itself, such as a height or a time, and that so stays far below 2^53. */
-export const count = asNumber(i64);
+export const count: Layout<number> = {
+  read(input) {
+    const value = (input.unsigned(4) | 0) * 2 ** 32 + input.unsigned(4);
+    wellFormed(Number.isSafeInteger(value), NOT_WHOLE);
+    return value;
+  },
+  write(value, output) {
+    wellFormed(Number.isSafeInteger(value), NOT_WHOLE);
+    output.integer(Math.floor(value / 2 ** 32), 4);
+    output.integer(value, 4);
+  },
+};
 
 export const flag = converted(
   checked(u8, (byte) => byte <= 1, 'a flag is neither 0 nor 1'),

@@ -1,7 +1,7 @@
 import { ED25519_TORSION_SUBGROUP, ed25519 } from '@noble/curves/ed25519.js';
 import { abytes, bytesToNumberLE } from '@noble/curves/utils.js';
 import { base64urlnopad } from '@scure/base';
-import { fromHex, type Hex, toHex } from '../codec/bytes.ts';
+import { fromHex, fromHexPooled, type Hex, toHex } from '../codec/bytes.ts';
 import { wellFormed } from '../errors.ts';
 import { nodeCrypto } from '../platform.ts';
 
@@ -10,6 +10,8 @@ const REMEMBERED_SIGNATURES = 4096;
 const REMEMBERED_KEYS = 4096;
 const Y_MASK = 2n ** 255n - 1n;
 const SMALL_ORDER_YS = ED25519_TORSION_SUBGROUP.map((point) => bytesToNumberLE(fromHex(point)) & Y_MASK);
+/** Every y that is of small order or too large has one of these as its second byte. */
+const DOUBTFUL_SECOND_BYTES = [...SMALL_ORDER_YS, Y_MASK].map((y) => Number((y >> 8n) & 0xffn));
 
 /** Many answers share one seal, and many transactions one signature. Each item is key, message and signature. */
 const knownValid = new Set<string>();
@@ -84,7 +86,7 @@ function isAcceptedAside(publicKey: Hex, message: Uint8Array, signature: Hex): b
   const pending = knownValid.has(claim) || beingChecked.get(claim);
   if (pending) return pending;
   const { native } = loaded(publicKey);
-  const bytes = abytes(fromHex(signature), 2 * BYTES);
+  const bytes = abytes(fromHexPooled(signature), 2 * BYTES);
   if (!native || !isAcceptableSignature(bytes)) return false;
   const verdict = new Promise<boolean>((resolve) =>
     nodeCrypto?.verify(null, message, native, bytes, (error, valid) => {
@@ -98,7 +100,10 @@ function isAcceptedAside(publicKey: Hex, message: Uint8Array, signature: Hex): b
 }
 
 function isAcceptableSignature(bytes: Uint8Array): boolean {
-  return isAcceptablePoint(bytes.subarray(0, BYTES)) && bytesToNumberLE(bytes.subarray(BYTES)) < ed25519.Point.Fn.ORDER;
+  const isFarBelowOrder = (bytes[2 * BYTES - 1] as number) < 0x10;
+  return (
+    isAcceptablePoint(bytes) && (isFarBelowOrder || bytesToNumberLE(bytes.subarray(BYTES)) < ed25519.Point.Fn.ORDER)
+  );
 }
 
 function loaded(publicKey: Hex) {
@@ -114,9 +119,10 @@ function load(publicKey: Hex) {
   return { key, isAcceptable, native: isAcceptable && nodeCrypto?.createPublicKey({ format: 'jwk', key: jwkOf(key) }) };
 }
 
-/** The only points whose sign can be encoded wrongly are of small order, so y says all. */
+/** Judges the first 32 bytes. The only points whose sign can be encoded wrongly are of small order, so y says all. */
 function isAcceptablePoint(encoded: Uint8Array): boolean {
-  const y = bytesToNumberLE(encoded) & Y_MASK;
+  if (!DOUBTFUL_SECOND_BYTES.includes(encoded[1] as number)) return true;
+  const y = bytesToNumberLE(encoded.subarray(0, BYTES)) & Y_MASK;
   return y < ed25519.Point.Fp.ORDER && !SMALL_ORDER_YS.includes(y);
 }
 

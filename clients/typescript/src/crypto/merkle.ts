@@ -3,6 +3,9 @@ import type { Hex } from '../codec/bytes.ts';
 import { hash, i32, list, u8, type ValueOf } from '../codec/layout.ts';
 import { join, ZERO_HASH } from './hash.ts';
 
+const REMEMBERED_JOINS = 4096;
+const joinsByLeft = new Map<Hex, { readonly right: Hex; readonly parent: Hex }>();
+
 /** The siblings on the way from a leaf to the root, lowest first. */
 export const Path = list(u8, hash);
 export type Path = ValueOf<typeof Path>;
@@ -19,10 +22,20 @@ export function rootFrom(path: Path, leaf: Hex, index: number, leaves: number): 
     if (neighbourOf(at) <= last) {
       const sibling = path[used++];
       if (sibling === undefined) return undefined;
-      node = at % 2 === 0 ? join(node, sibling) : join(sibling, node);
+      node = at % 2 === 0 ? joinAgain(node, sibling) : joinAgain(sibling, node);
     }
   }
   return used === path.length ? node : undefined;
+}
+
+/** The receipts of one block share most of their paths. */
+function joinAgain(left: Hex, right: Hex): Hex {
+  const known = joinsByLeft.get(left);
+  if (known?.right === right) return known.parent;
+  const parent = join(left, right);
+  if (joinsByLeft.size >= REMEMBERED_JOINS) joinsByLeft.clear();
+  joinsByLeft.set(left, { right, parent });
+  return parent;
 }
 
 /** One proof for many leaves: the siblings that they do not give themselves, from the lowest level up and left to right. */

@@ -443,7 +443,7 @@ export class GranaryClient {
     const about = `transaction ${key.id}`;
     const believe = (reply: Reply) => answerIn(this.genesis, key, reply, sent?.body.operations);
     try {
-      const answer = await within(options, (deadline) => this.#askOutcome({ ...request, about, believe }, deadline));
+      const answer = await within(options, (deadline) => this.#askOutcome({ about, believe, ...request }, deadline));
       if (answer.status !== 'expired') await this.#floor.raiseToProven(answer.height);
       return answer;
     } catch (cause) {

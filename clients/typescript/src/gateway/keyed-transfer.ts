@@ -48,7 +48,7 @@ export async function keyedAnswerIn(
     return memberVouchingIn(genesis, result, asked.key, transaction.key.bodyHash, verify);
   });
   requirePayersMember(member, asked);
-  return { ...answer, transaction, member };
+  return { transaction, member, ...answer };
 }
 
 function answerWithoutTransaction(genesis: Genesis, result: Reply, asked: KeyedQuestion): KeyedAnswer | undefined {

@@ -76,13 +76,13 @@ export class Link {
     { path, body, headers: own, maxBytes = MAX_REPLY_BYTES }: Omit<Question<unknown>, 'about' | 'believe'>,
     signal: AbortSignal,
   ) {
-    const headers = { ...own, ...this.#authorization };
+    const headers = Object.assign({}, own, this.#authorization);
     const request =
       body === undefined
         ? ({ method: 'GET', headers } as const)
-        : ({ method: 'POST', body, headers: { ...headers, 'Content-Type': 'application/json' } } as const);
+        : ({ method: 'POST', body, headers: { 'Content-Type': 'application/json', ...headers } } as const);
     try {
-      const { status, text } = await this.#transport({ ...request, url: this.#base + path, maxBytes, signal });
+      const { status, text } = await this.#transport({ url: this.#base + path, maxBytes, signal, ...request });
       return { status, reply: fieldsOf(text) };
     } catch (error) {
       const { message, cause } = error as Error;

@@ -41,11 +41,11 @@ export const Claim: Layout<Claim> = checked<Claim>(
       const claimant = Claimant.read(input);
       const counts = u8.read(input);
       return {
-        ...claimant,
         keys: Array.from({ length: counts & 15 }, () => Name.read(input)),
         fingerprint: Name.read(input),
         detail: Detail.read(input),
         charges: Array.from({ length: counts >> 4 }, () => Charge.read(input)),
+        ...claimant,
       };
     },
     write(claim, output) {

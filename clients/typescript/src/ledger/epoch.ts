@@ -1,4 +1,5 @@
 import { fromHex, type Hex, toHex } from '../codec/bytes.ts';
+import { Output } from '../codec/cursor.ts';
 import { count, decode, encode, hash, i32, type Layout, struct, u8, type ValueOf } from '../codec/layout.ts';
 import { hashOf, ZERO_HASH } from '../crypto/hash.ts';
 import { type Committee, checkQuorum } from '../crypto/quorum.ts';
@@ -41,6 +42,8 @@ export const NEWEST_PROTOCOL_VERSION = 3;
 /** Stands where a charter has no key. */
 const NO_KEY = ZERO_HASH;
 
+const Heading = struct({ kind: u8, version: u8, charter: hash, epoch: count });
+
 export const RecordLimits = struct({ accounts: i32, holds: i32 });
 export type RecordLimits = ValueOf<typeof RecordLimits>;
 
@@ -80,14 +83,15 @@ export class Epoch {
   }
 
   bytesToSign<T>(kind: StatementKind, layout: Layout<T>, statement: NoInfer<T>): Uint8Array {
-    const signed = struct({ kind: u8, version: u8, charter: hash, epoch: count, statement: layout });
-    return encode(signed, {
-      kind: STATEMENT_KINDS[kind],
-      version: this.number === 0 ? FIRST_PROTOCOL_VERSION : this.#terms.version,
-      charter: this.charterHash,
-      epoch: this.number,
-      statement,
-    });
+    const version = this.number === 0 ? FIRST_PROTOCOL_VERSION : this.#terms.version;
+    const heading = { kind: STATEMENT_KINDS[kind], version, charter: this.charterHash, epoch: this.number };
+    return Output.lend(
+      (output) => {
+        Heading.write(heading, output);
+        layout.write(statement, output);
+      },
+      (written) => written.slice(),
+    );
   }
 
   /** This release can check the handovers of a later version, but cannot tell what its proofs mean. */

@@ -75,14 +75,19 @@ export const Body = checked(
         'a transaction has clearings or returns, not both',
       );
       return {
-        ...rest,
         operations,
+        ...rest,
         ...(last?.type === 'claim' && { claim: last }),
         ...(last?.type === 'ticket' && { ticket: last }),
       };
     },
     (body) => ({
-      ...body,
+      networkTag: body.networkTag,
+      id: body.id,
+      origin: body.origin,
+      signers: body.signers,
+      reference: body.reference,
+      memo: body.memo,
       steps: [
         ...body.operations,
         ...(body.claim ? [{ ...body.claim, type: 'claim' as const }] : []),

@@ -35,7 +35,7 @@ export type Seal = ValueOf<typeof Signed> & { readonly header?: BlockHeader };
 export const Seal: Layout<Seal> = {
   read(input) {
     const signed = Signed.read(input);
-    return epochOf(signed) === 0 ? signed : { ...signed, header: BlockHeader.read(input) };
+    return epochOf(signed) === 0 ? signed : { header: BlockHeader.read(input), ...signed };
   },
   write(seal, output) {
     Signed.write(seal, output);

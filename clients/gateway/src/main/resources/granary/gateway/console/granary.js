@@ -328,6 +328,11 @@ function fromHex(text2) {
   hexInto(text2, bytes2, 0);
   return bytes2;
 }
+function fromHexPooled(text2) {
+  const bytes2 = nodeBuffer?.allocUnsafe(text2.length >> 1) ?? new Uint8Array(text2.length >> 1);
+  hexInto(text2, bytes2, 0);
+  return bytes2;
+}
 function hexInto(text2, target, start) {
   wellFormed(typeof text2 === "string" && text2.length % 2 === 0, NOT_HEX);
   for (let at = 0; at < text2.length; at += 2) {
@@ -2594,6 +2599,7 @@ var REMEMBERED_SIGNATURES = 4096;
 var REMEMBERED_KEYS = 4096;
 var Y_MASK = 2n ** 255n - 1n;
 var SMALL_ORDER_YS = ED25519_TORSION_SUBGROUP.map((point) => bytesToNumberLE(fromHex(point)) & Y_MASK);
+var DOUBTFUL_SECOND_BYTES = [...SMALL_ORDER_YS, Y_MASK].map((y) => Number(y >> 8n & 0xffn));
 var knownValid = /* @__PURE__ */ new Set();
 var beingChecked = /* @__PURE__ */ new Map();
 var loadedKeys = /* @__PURE__ */ new Map();
@@ -2639,7 +2645,7 @@ function isAcceptedAside(publicKey2, message, signature2) {
   const pending = knownValid.has(claim) || beingChecked.get(claim);
   if (pending) return pending;
   const { native } = loaded(publicKey2);
-  const bytes2 = abytes3(fromHex(signature2), 2 * BYTES);
+  const bytes2 = abytes3(fromHexPooled(signature2), 2 * BYTES);
   if (!native || !isAcceptableSignature(bytes2)) return false;
   const verdict = new Promise(
     (resolve) => nodeCrypto?.verify(null, message, native, bytes2, (error, valid) => {
@@ -2652,7 +2658,8 @@ function isAcceptedAside(publicKey2, message, signature2) {
   return verdict;
 }
 function isAcceptableSignature(bytes2) {
-  return isAcceptablePoint(bytes2.subarray(0, BYTES)) && bytesToNumberLE(bytes2.subarray(BYTES)) < ed25519.Point.Fn.ORDER;
+  const isFarBelowOrder = bytes2[2 * BYTES - 1] < 16;
+  return isAcceptablePoint(bytes2) && (isFarBelowOrder || bytesToNumberLE(bytes2.subarray(BYTES)) < ed25519.Point.Fn.ORDER);
 }
 function loaded(publicKey2) {
   const found = loadedKeys.get(publicKey2) ?? load(publicKey2);
@@ -2666,7 +2673,8 @@ function load(publicKey2) {
   return { key, isAcceptable, native: isAcceptable && nodeCrypto?.createPublicKey({ format: "jwk", key: jwkOf(key) }) };
 }
 function isAcceptablePoint(encoded) {
-  const y = bytesToNumberLE(encoded) & Y_MASK;
+  if (!DOUBTFUL_SECOND_BYTES.includes(encoded[1])) return true;
+  const y = bytesToNumberLE(encoded.subarray(0, BYTES)) & Y_MASK;
   return y < ed25519.Point.Fp.ORDER && !SMALL_ORDER_YS.includes(y);
 }
 function jwkOf(publicKey2) {
@@ -2917,15 +2925,23 @@ function short(length, wrap) {
 function doesNotFit(value, bits) {
   return new MalformedError(`${value} does not fit in ${bits} bits`);
 }
-function asNumber(layout) {
-  return checked(converted(layout, Number, BigInt), Number.isSafeInteger, NOT_WHOLE);
-}
 var u8 = short(1, (value) => value & 255);
 var u16 = short(2, (value) => value & 65535);
 var i32 = short(4, (value) => value | 0);
 var i64 = long(2);
 var i128 = long(4);
-var count = asNumber(i64);
+var count = {
+  read(input) {
+    const value = (input.unsigned(4) | 0) * 2 ** 32 + input.unsigned(4);
+    wellFormed(Number.isSafeInteger(value), NOT_WHOLE);
+    return value;
+  },
+  write(value, output) {
+    wellFormed(Number.isSafeInteger(value), NOT_WHOLE);
+    output.integer(Math.floor(value / 2 ** 32), 4);
+    output.integer(value, 4);
+  }
+};
 var flag = converted(
   checked(u8, (byte) => byte <= 1, "a flag is neither 0 nor 1"),
   Boolean,
@@ -3073,6 +3089,8 @@ function join(left, right) {
 }
 
 // src/crypto/merkle.ts
+var REMEMBERED_JOINS = 4096;
+var joinsByLeft = /* @__PURE__ */ new Map();
 var Path = list(u8, hash);
 function rootFrom(path, leaf, index, leaves) {
   if (index < 0 || index >= leaves) return void 0;
@@ -3082,10 +3100,18 @@ function rootFrom(path, leaf, index, leaves) {
     if (neighbourOf(at) <= last) {
       const sibling = path[used++];
       if (sibling === void 0) return void 0;
-      node = at % 2 === 0 ? join(node, sibling) : join(sibling, node);
+      node = at % 2 === 0 ? joinAgain(node, sibling) : joinAgain(sibling, node);
     }
   }
   return used === path.length ? node : void 0;
+}
+function joinAgain(left, right) {
+  const known = joinsByLeft.get(left);
+  if (known?.right === right) return known.parent;
+  const parent = join(left, right);
+  if (joinsByLeft.size >= REMEMBERED_JOINS) joinsByLeft.clear();
+  joinsByLeft.set(left, { right, parent });
+  return parent;
 }
 var MultiPath = list(i32, hash);
 function provesAll(path, given, leaves, root) {
@@ -3242,7 +3268,7 @@ var Signed = struct({
 var Seal = {
   read(input) {
     const signed = Signed.read(input);
-    return epochOf(signed) === 0 ? signed : { ...signed, header: BlockHeader.read(input) };
+    return epochOf(signed) === 0 ? signed : { header: BlockHeader.read(input), ...signed };
   },
   write(seal, output) {
     Signed.write(seal, output);
@@ -3446,11 +3472,11 @@ var Claim = checked(
       const claimant = Claimant.read(input);
       const counts = u8.read(input);
       return {
-        ...claimant,
         keys: Array.from({ length: counts & 15 }, () => Name.read(input)),
         fingerprint: Name.read(input),
         detail: Detail.read(input),
-        charges: Array.from({ length: counts >> 4 }, () => Charge.read(input))
+        charges: Array.from({ length: counts >> 4 }, () => Charge.read(input)),
+        ...claimant
       };
     },
     write(claim, output) {
@@ -3620,14 +3646,19 @@ var Body = checked(
         "a transaction has clearings or returns, not both"
       );
       return {
-        ...rest2,
         operations,
+        ...rest2,
         ...last?.type === "claim" && { claim: last },
         ...last?.type === "ticket" && { ticket: last }
       };
     },
     (body) => ({
-      ...body,
+      networkTag: body.networkTag,
+      id: body.id,
+      origin: body.origin,
+      signers: body.signers,
+      reference: body.reference,
+      memo: body.memo,
       steps: [
         ...body.operations,
         ...body.claim ? [{ ...body.claim, type: "claim" }] : [],
@@ -5621,10 +5652,10 @@ var Link = class {
   }
   /** Sends a request once, and believes nothing. */
   async exchange({ path, body, headers: own, maxBytes = MAX_REPLY_BYTES }, signal) {
-    const headers = { ...own, ...this.#authorization };
-    const request = body === void 0 ? { method: "GET", headers } : { method: "POST", body, headers: { ...headers, "Content-Type": "application/json" } };
+    const headers = Object.assign({}, own, this.#authorization);
+    const request = body === void 0 ? { method: "GET", headers } : { method: "POST", body, headers: { "Content-Type": "application/json", ...headers } };
     try {
-      const { status, text: text2 } = await this.#transport({ ...request, url: this.#base + path, maxBytes, signal });
+      const { status, text: text2 } = await this.#transport({ url: this.#base + path, maxBytes, signal, ...request });
       return { status, reply: fieldsOf(text2) };
     } catch (error) {
       const { message, cause } = error;
@@ -5825,7 +5856,7 @@ async function keyedAnswerIn(genesis, reply, asked) {
     return memberVouchingIn(genesis, result, asked.key, transaction.key.bodyHash, verify);
   });
   requirePayersMember(member, asked);
-  return { ...answer, transaction, member };
+  return { transaction, member, ...answer };
 }
 function answerWithoutTransaction(genesis, result, asked) {
   if (result.results !== void 0) throw unprovable("it says that the key is a bulk's, which has no one receipt");
@@ -6294,7 +6325,7 @@ var GranaryClient = class {
     const about = `transaction ${key.id}`;
     const believe = (reply) => answerIn(this.genesis, key, reply, sent?.body.operations);
     try {
-      const answer = await within(options, (deadline) => this.#askOutcome({ ...request, about, believe }, deadline));
+      const answer = await within(options, (deadline) => this.#askOutcome({ about, believe, ...request }, deadline));
       if (answer.status !== "expired") await this.#floor.raiseToProven(answer.height);
       return answer;
     } catch (cause) {
@@ -6364,6 +6395,7 @@ var STATEMENT_KINDS = {
 var FIRST_PROTOCOL_VERSION = 2;
 var NEWEST_PROTOCOL_VERSION = 3;
 var NO_KEY = ZERO_HASH;
+var Heading = struct({ kind: u8, version: u8, charter: hash, epoch: count });
 var RecordLimits = struct({ accounts: i32, holds: i32 });
 var Epoch = class _Epoch {
   constructor(charterHash, opening, terms, first, handover) {
@@ -6396,14 +6428,15 @@ var Epoch = class _Epoch {
     );
   }
   bytesToSign(kind, layout, statement) {
-    const signed = struct({ kind: u8, version: u8, charter: hash, epoch: count, statement: layout });
-    return encode(signed, {
-      kind: STATEMENT_KINDS[kind],
-      version: this.number === 0 ? FIRST_PROTOCOL_VERSION : this.#terms.version,
-      charter: this.charterHash,
-      epoch: this.number,
-      statement
-    });
+    const version = this.number === 0 ? FIRST_PROTOCOL_VERSION : this.#terms.version;
+    const heading = { kind: STATEMENT_KINDS[kind], version, charter: this.charterHash, epoch: this.number };
+    return Output.lend(
+      (output) => {
+        Heading.write(heading, output);
+        layout.write(statement, output);
+      },
+      (written) => written.slice()
+    );
   }
   /** This release can check the handovers of a later version, but cannot tell what its proofs mean. */
   requireKnownVersion() {
