@@ -15,6 +15,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -123,19 +125,24 @@ public final class FileRun {
         if (!needsWriting(history, look.tally)) {
             return look.tally;
         }
-        if (!history.cancelled()) {
-            mark(history, owedIn(look.tally));
-            if (items(history).isEmpty() || isRetry(history) || isEdit(history)) {
-                history = openNextVersion(history, retryRefused);
-            }
-        }
         if (history.cancelled()) {
             return finishCancelling();
         }
-        if (!rows.match(history.outcomes()).strays().isEmpty()) {
-            return tally(history, false);
+        CompletableFuture<Void> marked = mark(history, owedIn(look.tally));
+        try {
+            if (items(history).isEmpty() || isRetry(history) || isEdit(history)) {
+                history = openNextVersion(history, retryRefused);
+            }
+            if (history.cancelled()) {
+                return finishCancelling();
+            }
+            if (!rows.match(history.outcomes()).strays().isEmpty()) {
+                return tally(history, false);
+            }
+            return payItems(history, look.tally, marked, sign, answered);
+        } finally {
+            marked.exceptionally(_ -> null).join();
         }
-        return payItems(history, look.tally, sign, answered);
     }
 
     private boolean isEdit(RunHistory history) {
@@ -171,14 +178,15 @@ public final class FileRun {
         return tally(runs.history(name, log.view()), false);
     }
 
-    private void mark(RunHistory history, List<Payment> owed) {
+    /** A named run goes on whatever its marks show, so its version can be opened meanwhile. Only its rows wait for them. */
+    private CompletableFuture<Void> mark(RunHistory history, List<Payment> owed) {
         var marks = new PairMarks(log, names, history.id(), history.oldId());
         if (isNamed) {
-            marks.takeOrShare(owed);
-        } else {
-            marks.takeFree(owed);
-            requireOwnPairs(history, owed, log.view());
+            return CompletableFuture.runAsync(() -> marks.takeOrShare(owed), Thread::startVirtualThread);
         }
+        marks.takeFree(owed);
+        requireOwnPairs(history, owed, log.view());
+        return CompletableFuture.completedFuture(null);
     }
 
     private void requireOwnPairs(RunHistory history, List<Payment> owed, KeyView view) {
@@ -220,6 +228,7 @@ public final class FileRun {
     private RunTally payItems(
             RunHistory history,
             RunTally checked,
+            CompletableFuture<Void> marked,
             Function<List<Order>, List<Transaction>> sign,
             Consumer<Collection<KeyUse>> answered) {
         List<Integer> items = items(history).orElseThrow(() -> RunStoppedException.overtaken(name));
@@ -236,6 +245,11 @@ public final class FileRun {
                         rows.payment(items.get(position)).from()))
                 .sorted(Comparator.comparingLong(Item::payer))
                 .toList();
+        try {
+            marked.join();
+        } catch (CompletionException e) {
+            throw e.getCause() instanceof RuntimeException cause ? cause : e;
+        }
         RunHistory after = history.with(log.useSideBySide(
                 unpaid.parallelStream().map(Item::key).toList(),
                 (attempt, start) -> sign.apply(attempt.open().stream()
