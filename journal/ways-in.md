@@ -161,17 +161,53 @@ Checking its own signatures in its own lane was 18% of its processor time. Marks
 
 ### On 32 cores
 
-`scripts/measure-payers targets` prints these, and `--granary` names the other build.
+The first run, of `2367b4a3` with AVX2, lost the lines of single payments and bulks. It gave 8,060 reads a second, 41,951 transfers in bulks beside them (`d21de96e`: 36,464), 36,678 issues, 21,986 trades, 10,563 holds,
+1,248 by TypeScript's `transfer`, and 13.5 s for the large file.
 
-| | `d21de96e`, each run | After, each run | Target |
-|---|---|---|---:|
-| Singles a second: 2,048 callers; 4,096 | not run | not run | 15,000 |
-| In bulks of 100: 256 callers; 512 | not run | not run | 60,000 |
-| Reads: 16 callers; 256 | not run | 7,975; 8,060 | 20,000 |
-| Reads' p99 during the bulks | not run | 120 ms | 100 ms |
-| Bulks of 100 beside those reads, from 256 callers | 36,464 | 41,951 | |
-| Issues; trades; holds | not run | 36,678; 21,986; 10,563 | half of transfers of their weight |
-| TypeScript's `transfer` | not run | 1,248 | 2,000 |
-| `pay` of 240,000 rows | not run | 13.5 s | 5 s |
+## A fourth attempt
 
-Those are one run of `2367b4a3` on 32 cores with AVX2. The first two rows' output was lost. With `--granary` the script then failed, because the old TypeScript package lacks `NO_STORE`.
+The work was again done on four cores that also ran the twelve nodes, on a machine with a load of 130 to 190. So the figures of each step are samples of a profile, at 2 ms each, and single runs.
+
+### Reads were limited by a rule
+
+Three runs had given 7,469, 7,975 and 8,060 reads a second, from 16 callers as from 256, and the client's thread was only 70% busy. The guess was that this thread and the tips of the executors were the limit. It was wrong.
+An executor proves 1,048,576 leaves a second, and charges 129 for one record with its path and seal. That is **8,128 reads a second**. The same limit held the reads of payers, and those of holds.
+
+| Option | |
+|---|---|
+| Raise the executor's rate | It keeps reads to a fifth of the thread that applies blocks |
+| Spread reads over the executors | It gains four times here, but each read still costs the gateway a message, a seal and a whole path |
+| Keep readings until the floor rises | It helps only accounts that are read twice within a block |
+| A batch of reads at a time in the gateway | A read would wait for the batch before it, which doubles its wait on a far link |
+| **Reads that one round of tips releases share a request** | Chosen. No read waits longer |
+
+Lists already had a request for many keys under one proof, so there is no new message. The client takes each key's own path out of that proof, and callers get the same bytes as before.
+Among 10,000 accounts a key then costs the executor about 35 leaves, and an account that several callers want is read once. `AccountFinder` and bulks of holds ask for many keys directly, and the finder's rounds double
+while its accounts stay scattered. Before version 3 is active, reads go singly.
+
+On the four cores the rate rose from 4,691 to 6,930 a second. The gateway's time for a read fell only from 261 to 233 µs, since over half of it is HTTP and the access log.
+
+### The large file
+
+On 32 cores `5a9e3cb1` took 5.4 s to check 240,000 rows, 4.8 more until the first lot was paid, 3.0 for the rows, and 0.7 to end. The floor is about 3 s: 1.4 to start, and 456,000 units of weight at 300,000 a second,
+since a pair's mark weighs as much as a row.
+
+| Change | Why | Samples before, and after |
+|---|---|---|
+| Bare digits skip the patterns of CSV, and an asset's name is parsed once | Each row met about ten patterns | 1,064 on the main thread; 324 |
+| Rows are validated on all cores, and outcomes are matched by a merge | Each was a serial pass with a cache miss for each row | 805 on the main thread with the report; 332 |
+| Receipts show which marks were taken, and marks are looked up in sorted order | A pair was looked up five times, and is now three | 6,156 in the cache; 4,107 |
+| A payer's rows go together, in trees that leave a row at one unit of weight | A lot with one busy payer gave all its rows long paths, so the send window counted each twice. Lots in the order of fingerprints also shared few signatures | 1,597 in signing; about 580 |
+| A named run opens its version while it marks | The pause between marks and rows let the send window shrink again | Not timed alone |
+
+The main thread fell from 4,223 samples to 1,956. The client's thread is now the longest serial part, at 2,300 to 3,000. It is a dozen cache misses for each row, and no method has over a tenth.
+Smaller trees cost a file with one payer about 0.25 signatures a row in place of 0.016, and save it a third of its bytes. A key in a device keeps the large trees.
+
+- Marking each lot's pairs just before its rows would hide the marks' round trips. It was rejected: a run that was killed would leave pairs unmarked that it may still pay, and a file without a name could pay them too.
+- The parallel collector took 811 samples where G1 took 2,033, but made two full collections. With or without huge pages, checking the file took 8.3 to 9.2 s, which is within the noise. The options stayed.
+
+### TypeScript
+
+12,000 recorded answers were played back to each build by turns. The one thread's time for a `transfer` fell from 787 and 801 µs to 656 and 693.
+Remembering the joins of Merkle paths, and avoiding `bigint` for counts and signatures, showed nothing by themselves in one noisy pair. The rest is the order of fields: in Node 20, `{ ...old, added }` takes 2.7 µs and
+`{ added, ...old }` 0.2. What is left is flat: HTTP, the collector, and handing three signatures to other threads. A young generation of 64 MB took another 18% in one run, but that is the application's option.
