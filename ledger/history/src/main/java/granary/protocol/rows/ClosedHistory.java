@@ -37,6 +37,9 @@ public final class ClosedHistory {
     /** With less room than this, a node fetches old rows no faster than it files them. The database frees their space late. */
     private static final long AMPLE_ROOM_BYTES = 8L << 30;
 
+    /** With more closed volumes than this in its database, a node files them at full pace on a crowded machine too. */
+    private static final int MAX_UNFILED_VOLUMES = 3;
+
     private final Host host;
     private final TieredDisk disk;
     private final List<ClosedRows> kinds;
@@ -226,7 +229,7 @@ public final class ClosedHistory {
 
     /**
      * Each slice is followed by as long a pause, unless it was stalled, so the work takes half of one background thread. A node
-     * that lacks a file counts as faulty, so only plain filing also yields to a crowded machine.
+     * that lacks a file counts as faulty, so only plain filing also yields to a crowded machine, and only while it keeps up.
      */
     private void advance(FilingJob job, Runnable ended) {
         long beganMillis = host.clock().steadyMillis();
@@ -237,7 +240,9 @@ public final class ClosedHistory {
             } else if (recomputed.changes().isEmpty()) {
                 long tookMillis = host.clock().steadyMillis() - beganMillis;
                 long turnMillis = 0;
-                if (job.purpose() == FilingJob.Purpose.FILE && damaged.count() == 0) {
+                if (job.purpose() == FilingJob.Purpose.FILE
+                        && damaged.count() == 0
+                        && job.kind().closedBelow() - job.name().number() <= MAX_UNFILED_VOLUMES) {
                     pace.charge(job.lastSlice(), tookMillis);
                     turnMillis = pace.waitMillis();
                 }
