@@ -135,6 +135,26 @@ class CatchUpTest {
         assertThat(client.receiptFrom(stateSyncClient, ancient).height()).isEqualTo(ancientHeight);
     }
 
+    /** Wherever the gap ends, some of these ran within it, and have a window that ends above it. */
+    @Test
+    void nodeThatHasAPartOfAnIdsWindowSignsNoAbsence() {
+        var ran = new ArrayList<Transaction>();
+        for (long millis = 0; millis < LONG_HISTORY_MILLIS; millis += 2000) {
+            ran.add(layer.transfer(3, 4, 1));
+            layer.order(ran.getLast());
+            runUnderLoad(2000);
+        }
+        dropRequests(wanted -> wanted instanceof ChunkQuery.Records records && records.first() == 1);
+        stateSyncClient.wipe();
+        layer.awaitState(stateSyncClient, NodeStatus.State.REFILLING);
+
+        ran.forEach(transfer -> client.watch(stateSyncClient, transfer));
+        world.runFor(10_000);
+
+        assertThat(client.absences()).isEmpty();
+        assertThat(client.receipts()).isNotEmpty().hasSizeLessThan(ran.size());
+    }
+
     @Test
     void nodeThatKeepsPaceSomeBlocksBehindStillGetsItsOlderResults() {
         runUnderLoad(LONG_HISTORY_MILLIS);

@@ -3,18 +3,24 @@ package granary.ordering.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import granary.protocol.chain.Vote;
+import granary.protocol.genesis.ProtocolVersions;
 import granary.protocol.message.OrderingMessage;
 import granary.testbed.byzantine.plan.Lie;
+import granary.testbed.sim.NetworkSize;
 import granary.testbed.sim.SimConditions;
 import granary.testbed.sim.SimMessage;
 import granary.testbed.sim.SimMonitor;
 import granary.testbed.sim.SimNetwork;
 import granary.testbed.sim.SimNode;
 import granary.testbed.sim.SimProcess;
+import granary.testbed.sim.SimWorld;
+import granary.testbed.sim.TestGenesis;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The limits here are in simulated time, so they are outcomes of the timers' rules and not of any machine's speed. */
 class CrashTest {
@@ -129,9 +135,10 @@ class CrashTest {
         assertThat(cluster.orderers()).allMatch(node -> node.monitor().metric("views.timed_out") == 0);
     }
 
-    @Test
-    void nodeFarBehindThatMissedEveryFinalizationCatchesUpThoughNoneCanBeMadeWithoutIt() {
-        var cluster = new Cluster(1, 4);
+    @ParameterizedTest
+    @ValueSource(ints = {ProtocolVersions.FIRST, ProtocolVersions.THIRD})
+    void nodeFarBehindThatMissedEveryFinalizationCatchesUpThoughNoneCanBeMadeWithoutIt(int version) {
+        var cluster = new Cluster(new SimWorld(1, new TestGenesis(NetworkSize.SMALL).atVersion(version)));
         SimNode behind = cluster.orderer(2);
         var notarizations = new ArrayList<OrderingMessage.Certified>();
         SimNetwork.Rule deafness = cluster.world.links().drop(envelope -> {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import granary.protocol.chain.Vote.Choice;
 import granary.protocol.genesis.MemberId;
+import granary.protocol.genesis.ProtocolVersions;
 import granary.protocol.message.Message;
 import granary.protocol.message.OrderingMessage.BlockBody;
 import granary.protocol.message.OrderingMessage.BlockRequest;
@@ -11,10 +12,13 @@ import granary.protocol.message.OrderingMessage.Cast;
 import granary.protocol.message.OrderingMessage.Certified;
 import granary.protocol.message.OrderingMessage.Echo;
 import granary.protocol.message.OrderingMessage.Proposal;
+import granary.testbed.sim.NetworkSize;
 import granary.testbed.sim.SimConditions;
 import granary.testbed.sim.SimMessage;
 import granary.testbed.sim.SimNetwork;
 import granary.testbed.sim.SimNode;
+import granary.testbed.sim.SimWorld;
+import granary.testbed.sim.TestGenesis;
 import granary.testkit.Slow;
 import java.util.HashSet;
 import java.util.List;
@@ -83,9 +87,10 @@ class MeasuredDelayTest {
     }
 
     /** One honest node then starts the next leader's deadline while those that hold the block are still in the liar's view. */
-    @Test
-    void norDoLiarsThatAlsoShowTheNotarizationToOneNodeAlone() {
-        var cluster = new Cluster(1, 7);
+    @ParameterizedTest
+    @ValueSource(ints = {ProtocolVersions.FIRST, ProtocolVersions.THIRD})
+    void norDoLiarsThatAlsoShowTheNotarizationToOneNodeAlone(int version) {
+        var cluster = new Cluster(new SimWorld(1, new TestGenesis(new NetworkSize(7, 4, 4)).atVersion(version)));
         cluster.every(100, () -> cluster.offer(cluster.batches.next(new MemberId(0), 16)));
         var givenUp = new TreeSet<Long>();
         cluster.world.links().drop(envelope -> {

@@ -6,13 +6,17 @@ import granary.protocol.chain.Block;
 import granary.protocol.chain.Vote;
 import granary.protocol.chain.Vote.Choice;
 import granary.protocol.genesis.MemberId;
+import granary.protocol.genesis.ProtocolVersions;
 import granary.protocol.message.OrderingMessage;
 import granary.protocol.message.OrderingMessage.Cast;
 import granary.protocol.message.OrderingMessage.Proposal;
+import granary.testbed.sim.NetworkSize;
 import granary.testbed.sim.SimConditions;
 import granary.testbed.sim.SimMessage;
 import granary.testbed.sim.SimNetwork;
 import granary.testbed.sim.SimNode;
+import granary.testbed.sim.SimWorld;
+import granary.testbed.sim.TestGenesis;
 import granary.testkit.Slow;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -123,9 +127,10 @@ class ViewDeadlineTest {
     }
 
     /** Every leader's block would hold the same backlog, and be as slow, until eleven had failed and the deadline grew. */
-    @Test
-    void blockThatIsTooLargeToMeetItDoesNotStallTheChain() {
-        var full = new Cluster(1, 31);
+    @ParameterizedTest
+    @ValueSource(ints = {ProtocolVersions.FIRST, ProtocolVersions.THIRD})
+    void blockThatIsTooLargeToMeetItDoesNotStallTheChain(int version) {
+        var full = new Cluster(new SimWorld(1, new TestGenesis(new NetworkSize(31, 4, 4)).atVersion(version)));
         full.world
                 .links()
                 .drop(envelope ->

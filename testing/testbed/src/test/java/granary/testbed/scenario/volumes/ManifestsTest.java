@@ -15,6 +15,7 @@ import granary.testbed.sim.SimAdversary;
 import granary.testbed.sim.SimFiles;
 import granary.testbed.sim.SimNode;
 import granary.testbed.sim.TestGenesis;
+import granary.testbed.sim.ledger.Simulation;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -152,6 +153,38 @@ class ManifestsTest {
         assertThat(packing.world.reaches(() -> late.monitor().metric("volumes_packed") >= volumes, 800 * volumes))
                 .as("it packs faster than a busy chain closes volumes")
                 .isTrue();
+    }
+
+    /** The chaos seed 50000146. The holder can fall back on no pieces. */
+    @Test
+    void aHolderReadsShardsWhosePartsComeInTheWrongOrder() {
+        var packing = new PackingLedger(1, new TestGenesis(NetworkSize.SMALL).with(LATER));
+        for (int sent = 0; sent < 3000; sent++) {
+            int payer = sent % TestGenesis.MEMBERS;
+            var _ = packing.ledger.submit(packing.ledger.transfer(payer, payer + 1, 1), Simulation.TIMEOUT_MILLIS);
+        }
+        packing.world.runFor(10_000);
+        packing.awaitSwept();
+        SimNode reader = packing.ledger.storage().getLast();
+        Map<Name, SimFiles.Contents> before = reader.disk().copy().files();
+        assertThat(before).anySatisfy((name, file) -> {
+            assertThat(name.kind()).isEqualTo(Packs.PACK);
+            assertThat(file.bytes().length()).isGreaterThan(StorageMessage.ShardPart.MAX_BYTES);
+        });
+        packing.world
+                .links()
+                .drop(sent ->
+                        sent.carries(StorageMessage.Pieces.class) || sent.carries(StorageMessage.StripePieces.class));
+        packing.world
+                .links()
+                .delay(sent -> sent.message() instanceof StorageMessage.ShardPart part && part.offset() == 0 ? 30 : 0);
+
+        reader.crash();
+        removeAll(reader, Packs.PACK);
+        reader.start();
+
+        packing.world.runUntil(() -> reader.disk().files().durable().keySet().containsAll(before.keySet()));
+        assertThat(reader.disk().files().durable()).containsAllEntriesOf(before);
     }
 
     private static void removeAll(SimNode node, String kind) {

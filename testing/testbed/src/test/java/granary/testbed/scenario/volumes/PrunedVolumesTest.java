@@ -107,12 +107,16 @@ class PrunedVolumesTest {
         audit();
     }
 
-    /** The liars claim to have read everything back, and a third of the holders cannot write. So one honest notice is always lacking. */
-    @Test
-    void nothingIsDeletedUntilAQuorumHasReadItBack() {
+    /**
+     * The liars claim to have read everything back, and a third of the holders cannot write. So one honest notice is always lacking.
+     * Without liars the packs can be read, and only the count of the notices holds the deletion back.
+     */
+    @ParameterizedTest
+    @ValueSource(ints = {5, 0})
+    void nothingIsDeletedUntilAQuorumHasReadItBack(int liars) {
         use(new PackingLedger(2, new TestGenesis(new NetworkSize(4, 15, 4)).with(AT_ONCE)));
         var adversary = new SimAdversary(world);
-        ledger.storage().subList(0, 5).forEach(liar -> adversary.begin(Lie.CORRUPT, liar));
+        ledger.storage().subList(0, liars).forEach(liar -> adversary.begin(Lie.CORRUPT, liar));
         List<SimNode> full = ledger.storage().subList(5, 11);
         full.forEach(holder -> holder.disk().files().setRoom(0));
         long before = packing.closedVolumes() + 1;
