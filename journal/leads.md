@@ -163,6 +163,5 @@ Half an hour of `scripts/fuzz machines` on `34b7ffae` found nothing in 11 millio
 - A read of the present asks all 13 executors for their tips, and ignores the 1.7 kB of finalization that comes with each.
 - The training run of the nodes' cache leaves its vote marks in `/dev/shm`.
 - A trial cannot play `replace`.
-- Chaos seed 50000146 once left a holder without sound packs, and `EveryLieTest` once missed `sign-without-storing`. Both pass on later code, and neither cause was found.
 - The simulator sends no signature hints. Three simulated attacks [became worse](leaders-and-backlogs.md), for a cause that was not traced.
 - On one machine, views stand still for up to 1.5 s when liars begin and at a burst's step, with cores idle.

@@ -18,7 +18,7 @@ would have to be read for ever anyway. So there are two forms behind the one lis
 **A file is deleted by raising its kind's floor,** which is one synced row. The files below it are removed afterwards, and again at each start, so no crash leaves half a deletion.
 Taking them off the list was the plan, but five readers take an unlisted file for one that has no rows. They stay listed, and read as lost. Orderers and executors raise floors. Holders [delete their proof files in another way](manifests.md#options).
 
-**One pace.** On a crowded machine every slice of scrubbing, plain filing or filling gaps earns a rest: 1 s for 16 MiB, where a row counts 256 bytes and a file that is read whole an eighth of its length, or nine times as long as the slice took. All of a node's work shares the rests.
+**One pace.** On a crowded machine every slice of scrubbing, plain filing or filling gaps earns a rest: 1 s for 16 MiB, where a row counts 256 bytes and a file that is read whole an eighth of its length, or nine times as long as the slice took. All of a node's work shares the rests. Filing takes none [while it has a backlog](bugs/B3160-filing-fell-behind-on-a-crowded-machine.md).
 A slice waits only for those that were earned before it asked, so none starves. Owed pieces, lost disks and damaged files do not use the pace. Packing keeps its own, which must finish a volume before the next.
 
 **The scrubber skims.** `Disk.skim` has RocksDB test rows against their checksums without copying them or filling the cache. These are the medians of three passes, in ms of one thread's CPU time, against scans of 16 rows:

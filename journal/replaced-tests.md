@@ -1720,3 +1720,36 @@ A second reader found the first as strict: it only adds to the queue that the te
 ## The gateway got more places
 
 `GatewaySharingTest` sends seven of the largest bulks, and not five, because each is now charged less memory. `scripts/gateway-crowd` opens 16,000 connections, and not 12,000, to stay above the new limit. Their assertions are the same, and a second reader agreed.
+
+## The second reading of the changes for late blocks, hints and pruning
+
+A model that wrote none of these read them on `dae879ecd`.
+
+| Test | Verdict |
+|---|---|
+| `RestartsWithoutExecutionTest` | As strict. The queue that it builds is longer, its assertions are the same, and it still demands its premise, that voters refuse the batch |
+| `RootHintsTest` | Stricter. The two assertions that a count of deleted lines shows were only moved from a static table to an instance. It has one more test, and two more kinds of term |
+| `GatewaySharingTest`, `scripts/gateway-crowd` | As strict. Seven bulks must still be refused for memory while another caller is served. 16,000 connections are above the limit of 12,288. The script's tokens are now made with `--unlimited`, which they were by default |
+| `LateBlocksTest`, the orderer that is always late | Right. Its limit of 1,750 ms is [the documented bound](../docs/bounded-wait.md) for four liars, and the older case keeps its 1,000 ms. It catches the planted `late-blocks-given-up` |
+| `LargeBlocksTest`, the shared lane beside backlogs | Right, but its limit, half the receipt's deadline, is a choice and no promise. It catches the planted `shared-lanes-go-last` |
+| `PackedHistory` | As strict where nothing is pruned. Without a proof file it takes the manifests, and demands the very piece that was dispersed. `PrunedHistory` fails if a proof file goes without a charter that prunes |
+| `TruthfulReadiness` | As strict above an orderer's floor. `PrunedHistory` rebuilds everything below it |
+| `ArchivedHistory` | Right: it counts a notice as it arrives, which is what an executor acts on. It counts the highest notice ever, so **nothing checks that an old notice lapses** |
+| `ChaosRunTest` | Stricter: seeds 1 to 120 include the old 60. The outcomes that it excepts are new, and another case demands them. **None of its fixed seeds pruned,** so only new seeds found [B3150](bugs/B3150-holders-replaced-before-packing.md). It now has four that do |
+
+## Two tests that passed by luck
+
+- `EveryLieTest.isToldAndCaughtWhileTransfersSettle` demands that a holder which signs without storing is caught, which happens only if a reader asks it. In 4 of 12 seeds on `191d9b86e`, and 1 of 12 later, nobody did.
+  For that lie alone, and after the same three seconds of load, the honest holders' pieces are now kept from one executor until the lie is caught. The seed, the limits and the assertions are the same, and all 12 seeds pass on both commits.
+- `CheckpointFilesTest.anExecutorThatCouldNotWriteOrRepairOneIsNotReadyUntilItHasIt` demanded that a restarted executor is never `ready` with a rotten checkpoint. It may be, until it has read that far. The test passed only because
+  the restart came before the previous repair was recorded. It now lets that be recorded, and demands that the new damage is found within a second, before the node is `verified`. From then on it demands what it did.
+
+## Five planted bugs that their tests no longer caught
+
+No limit, load or seed was changed. Each test gained a case, and keeps its old one.
+
+| Planted bug | Why it survived | Now |
+|---|---|---|
+| `late-block-never-notarized`, `old-block-gets-no-answer`, `parent-sent-only-once-notarized` | Their tests had moved to version 3, and there pass without those rules | They run under version 2 as well, which needs the rules |
+| `pruned-on-too-few-notices` | Beside five liars the honest holders could not read the packs back, and vouched for nothing | The test also runs with no liar |
+| `absence-without-the-window` | A new guard answers first for an id that lies wholly in the gap | `CatchUpTest.nodeThatHasAPartOfAnIdsWindowSignsNoAbsence` |

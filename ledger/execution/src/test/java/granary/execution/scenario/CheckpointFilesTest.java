@@ -215,9 +215,16 @@ class CheckpointFilesTest {
             Name name = aged.awaitFile("checkpoints");
             assertThat(contents(node, name)).isEqualTo(contents(layer.executor(1), name));
 
+            // The disk no longer lists the old damage, so the node must find the new.
+            aged.world.runFor(1000);
             files.setRoom(0);
             files.rot(name, contents(node, name).bytes().length() / 2);
+            long damaged = node.monitor().metric("history.files_damaged");
             node.restart();
+            // It may be ready until it has read that far, but not verified.
+            aged.world.runUntil(
+                    () -> node.isVerified() || node.monitor().metric("history.files_damaged") > damaged, 1000);
+            assertThat(node.isVerified()).isFalse();
         }
     }
 

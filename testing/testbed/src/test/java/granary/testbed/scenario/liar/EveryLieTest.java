@@ -53,10 +53,19 @@ class EveryLieTest {
 
         Workload members = new Workload(fixture.ledger()).start(40);
         fixture.world().runFor(3000);
+        // A holder that stores nothing shows that only when it is asked, and no reader need ask it while the others
+        // serve.
+        SimNetwork.Rule starved = fixture.world()
+                .links()
+                .drop(envelope -> lie == Lie.SIGN_WITHOUT_STORING
+                        && envelope.to().equals(fixture.ledger().execution().getLast())
+                        && !tellers.contains(envelope.from())
+                        && (envelope.carries(Forwarded.class) || envelope.carries(PiecesAnswer.class)));
         fixture.runUntil(
                 lie + " to be told and caught",
                 () -> fixture.liars().told(lie) > 0
                         && (BREAK_NO_RULE.contains(lie) || fixture.liars().caught(lie) > caughtBefore));
+        starved.lift();
         fixture.world().allowWaitsOf(4000);
         members.finish();
         fixture.everyMemberPays();

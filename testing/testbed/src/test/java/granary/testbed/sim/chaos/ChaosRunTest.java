@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvFileSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Cores(2)
 @Slow(seconds = 400)
@@ -94,6 +95,13 @@ class ChaosRunTest {
 
         assertThat(summary.failures()).map(RunReport::describe).isEmpty();
         assertThat(summary.answers()).containsKey("entry:return");
+    }
+
+    /** These prune, and found B3150 and B3151. */
+    @ParameterizedTest
+    @ValueSource(longs = {70_000_246, 70_000_521, 70_000_585, 70_000_627})
+    void pruningLosesNothingInAStorm(long seed) {
+        assertThat(new ChaosRun(seed, SizeDistribution.MIXED).run().failure()).isNull();
     }
 
     @Test
