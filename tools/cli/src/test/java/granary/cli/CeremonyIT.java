@@ -215,7 +215,8 @@ class CeremonyIT {
                 List.of("transfer --from 2 --to 0 --amount 1 --key ~/mill/accounts.key", "account freeze 2")) {
             assertThat(granary(command + reader, ExitCode.BAD_INPUT).toString()).contains("observer");
         }
-        for (String command : List.of("charter submit ~/charter.json", "recovery enact ~/recovery.json")) {
+        for (String command : List.of(
+                "charter submit ~/charter.json", "recovery enact ~/recovery.json", "gateway token create viewer")) {
             assertThat(granary(command + " --dir ~/reader", ExitCode.BAD_INPUT).toString())
                     .contains("observer");
         }

@@ -1016,8 +1016,12 @@ class InterbankIT extends GatewayFixture {
         payer.signed(TRANSFERS, transfer(north.customer, south.customer, "20")).ok();
         payer.signed(BULK, bulk(4000, _ -> transfer(north.customer, south.customer, "0.01")))
                 .ok();
-        payer.signed(TRANSFERS, transfer(north.customer, south.customer, "40.01"))
-                .problem("no-route");
+        assertThat(payer.signed(TRANSFERS, transfer(north.customer, south.customer, "40.01"))
+                        .problem("no-route")
+                        .get("detail")
+                        .asString())
+                .contains("daily limit")
+                .doesNotContain("/v1/token");
         payer.signed(TRANSFERS, transfer(empty, south.customer, "40")).problem("refused:insufficient-funds");
         long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
         while (payer.signed(TRANSFERS, transfer(north.customer, south.customer, "40"))
@@ -1331,6 +1335,34 @@ class InterbankIT extends GatewayFixture {
         south.terminal.run("account open --asset " + north.asset).wasBadInput(north.asset + " is restricted");
         north.terminal.run("asset unrestrict " + north.asset).done();
         south.terminal.run("account open --asset " + north.asset).done();
+    }
+
+    @Test
+    void aHoldShowsThatItsIssuerKeepsItFromBeingPaidOut() {
+        long payer = north.funded(north.asset, "", "10.00");
+        String hold = north.terminal
+                .run(
+                        "hold place --from %1$d --to %2$d --poster %2$d --releaser %2$d --amount 5.00 --asset %3$s",
+                        payer, north.customer, north.asset)
+                .done()
+                .at("/holds/0")
+                .asString();
+        assertThat(north.terminal
+                        .run("hold show " + hold)
+                        .done()
+                        .get("payer_frozen_by_issuer")
+                        .asBoolean())
+                .isFalse();
+
+        north.terminal.run("account freeze --as-issuer " + payer).done();
+
+        assertThat(north.terminal
+                        .run("hold show " + hold)
+                        .done()
+                        .get("payer_frozen_by_issuer")
+                        .asBoolean())
+                .isTrue();
+        north.terminal.run("hold post " + hold).wasRefused("frozen-by-issuer");
     }
 
     @Test

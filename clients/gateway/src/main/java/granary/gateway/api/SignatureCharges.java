@@ -89,9 +89,10 @@ final class SignatureCharges {
             throw Problem.UNANSWERED.because("the ledger did not count this against the token's daily limit in time");
         }
         if (use.outcome() != Outcome.SETTLED) {
+            // A route's payer passes these words on to its own caller, who has neither this token nor this gateway.
             var refusal = new ProblemException(
                     ErrorCatalogue.refusal(use.outcome()),
-                    "the ledger would not count this against the token's daily limit, so no signature is given. GET /v1/token says what is left");
+                    "the ledger would not count this against the token's daily limit, so no signature is given");
             throw own.map(sent -> refusal.with(
                             "result",
                             OutcomeJson.withReceipt(

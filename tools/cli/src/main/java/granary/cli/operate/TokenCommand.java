@@ -19,6 +19,7 @@ import granary.gateway.access.Permission;
 import granary.gateway.access.Revocations;
 import granary.gateway.access.TokenGrant;
 import granary.gateway.access.TokenStore;
+import granary.protocol.genesis.ClientId;
 import granary.protocol.genesis.ProtocolVersions;
 import granary.protocol.keys.KeyLog;
 import granary.protocol.transaction.AssetId;
@@ -150,6 +151,10 @@ final class TokenCommand extends BaseCommand {
             requireLimitsOrUnlimited(grant, grant.isLimited() || end.isPresent());
             GatewayConfig config = GatewayConfig.of(common.dir());
             try (LedgerAccess ledger = LedgerAccess.open(common.dir())) {
+                if (ClientId.isObserver(ledger.defaultMember())) {
+                    throw new SetupException(common.dir() + " has only an observer's key, which cannot run a gateway."
+                            + " Make the token in the gateway's own folder");
+                }
                 if (!daily.isEmpty()) {
                     requireCounters(ledger);
                 }

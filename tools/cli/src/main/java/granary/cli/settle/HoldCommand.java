@@ -10,6 +10,7 @@ import granary.cli.terminal.TimeoutOption;
 import granary.client.file.OperationFields;
 import granary.client.trade.Amounts;
 import granary.client.trade.ProofBundle;
+import granary.protocol.register.Account;
 import granary.protocol.register.Hold;
 import granary.protocol.register.RecordKey;
 import granary.protocol.transaction.AssetId;
@@ -198,13 +199,17 @@ public final class HoldCommand extends BaseCommand {
         private void show(ProofBundle proofBundle) {
             Hold hold = proofBundle.hold(HoldId.parse(id));
             Operation.PlaceHold terms = hold.terms();
-            AssetId asset = proofBundle.account(terms.from()).asset();
+            Account payer = proofBundle.account(terms.from());
+            AssetId asset = payer.asset();
             int scale = proofBundle.scale(asset);
+            boolean frozen =
+                    hold.state() == Hold.State.ACTIVE && payer.issuerFlags().frozen();
             long height =
                     proofBundle.proofOf(new RecordKey.OfHold(hold.id())).seal().height();
             ObjectNode json = OperationFields.of(terms)
                     .put("hold", hold.id().toString())
                     .put("state", hold.state().toString())
+                    .put("payer_frozen_by_issuer", frozen)
                     .put("asset", asset.toString())
                     .put("amount", Amounts.format(terms.amount(), scale))
                     .put("remaining", Amounts.format(hold.remaining(), scale))
@@ -214,7 +219,12 @@ public final class HoldCommand extends BaseCommand {
             boolean expires = terms.expiresMillis() != Operation.PlaceHold.NEVER;
             var table = new TextTable()
                     .row("Hold", hold.id())
-                    .row("State", hold.state())
+                    .row(
+                            "State",
+                            hold.state()
+                                    + (frozen
+                                            ? ", but it cannot be paid out while the issuer has the payer frozen"
+                                            : ""))
                     .row("Issuer's powers", AssetCommand.powersInWords(proofBundle.asset(asset)))
                     .row(
                             "Left",
