@@ -33,10 +33,10 @@ public final class UsageMeter {
     private final Gauges clients = new Gauges(Usage.CLIENT, Usage.CLIENT);
     private final List<Usage.Moment> timeline = new ArrayList<>();
     private final LongAccumulator height = new LongAccumulator(Math::max, 0);
-    private final LongAccumulator view = new LongAccumulator(Math::max, 0);
+    private final ViewCount views = new ViewCount();
     private final ClockOffsets offsets = new ClockOffsets();
     private long firstHeight;
-    private long firstView;
+    private long firstViews;
 
     private record Gauges(
             String name, String layer, CounterTotals cpu, CounterTotals metrics, LongAccumulator maxRssBytes) {
@@ -68,7 +68,7 @@ public final class UsageMeter {
             gauges.metrics().begin();
         });
         firstHeight = height.get();
-        firstView = view.get();
+        firstViews = views.total();
         timeline.add(moment(0));
     }
 
@@ -124,7 +124,7 @@ public final class UsageMeter {
                 diskBytes.getOrDefault(gauges, 0L),
                 gauges.metrics().growth())));
         return new Usage(
-                micros / 1e6, parties, List.copyOf(timeline), height.get() - firstHeight, view.get() - firstView);
+                micros / 1e6, parties, List.copyOf(timeline), height.get() - firstHeight, views.total() - firstViews);
     }
 
     private CompletableFuture<Void> askAll(Optional<RunClock> clock) {
@@ -158,7 +158,7 @@ public final class UsageMeter {
         }
         gauges.maxRssBytes().accumulate(gauges.metrics().latest("process.max_rss_bytes"));
         height.accumulate(status.status().height());
-        view.accumulate(gauges.metrics().latest("view"));
+        views.observe(gauges.metrics().latest("view"));
     }
 
     private void readAllCpu() {
