@@ -152,7 +152,6 @@ Half an hour of `scripts/fuzz machines` on `34b7ffae` found nothing in 11 millio
 - With AVX2 but no FMA, the signatures' warm-up runs for ten minutes in vain. `VectorSupport` could check `UseFMA`.
 - By reading: a heavy clearing can force a thin batch, and a liar could slow a shared lane that way.
 - `scripts/release` ends with only a warning if the training of the class cache fails.
-- `views_per_second` in a benchmark's summary is absurd if the run has a change of epoch.
 
 ## Left by the work on the rate and on pruning
 
@@ -161,7 +160,6 @@ Half an hour of `scripts/fuzz machines` on `34b7ffae` found nothing in 11 millio
 - Ten liars and one slow honest orderer stretch the deadline, and stalling leaders then use all of it.
 - After a stall, ragged batches cost about 1 kB each in a certificate. Holders could sign a list that the leader chooses, at about 230 bytes a batch.
 - A read of the present asks all 13 executors for their tips, and ignores the 1.7 kB of finalization that comes with each.
-- The training run of the nodes' cache leaves its vote marks in `/dev/shm`.
 - A trial cannot play `replace`.
 - The simulator sends no signature hints. Three simulated attacks [became worse](leaders-and-backlogs.md), for a cause that was not traced.
 - On one machine, views stand still for up to 1.5 s when liars begin and at a burst's step, with cores idle.

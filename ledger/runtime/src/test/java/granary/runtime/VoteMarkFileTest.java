@@ -72,6 +72,17 @@ class VoteMarkFileTest {
     }
 
     @Test
+    void forgettingANetworkDeletesOnlyItsNotes() throws IOException {
+        mark().write(STAMP);
+
+        VoteMarkFile.forget(elsewhere);
+        assertThat(notes()).isNotEmpty();
+
+        VoteMarkFile.forget(network);
+        assertThat(notes()).isEmpty();
+    }
+
+    @Test
     void markThatWasRestoredWhileTheMachineRanIsOld() throws IOException {
         mark().write(new Stamp(-77, 4));
         byte[] backup = Files.readAllBytes(file());

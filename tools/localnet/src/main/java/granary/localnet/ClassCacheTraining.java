@@ -20,6 +20,7 @@ import granary.runtime.DirectorySource;
 import granary.runtime.NodeFiles;
 import granary.runtime.NodeHost;
 import granary.runtime.NodeProcess;
+import granary.runtime.disk.VoteMarkFile;
 import java.lang.annotation.Annotation;
 import java.lang.invoke.MethodHandles;
 import java.nio.file.Path;
@@ -57,6 +58,7 @@ public final class ClassCacheTraining {
             // The second incarnation of each node reads the first one's disk, as after a crash.
             live(network, work);
             live(network, work);
+            VoteMarkFile.forget(network.genesis().network());
         }
     }
 

@@ -60,6 +60,15 @@ final class RememberedMark {
                 : hash(new LayoutWriter().text(prefix).text(HexFormat.of().formatHex(keySeed)));
     }
 
+    static void forget(Hash network) {
+        try (Stream<Path> files = Files.list(SHARED_MEMORY)) {
+            files.filter(file -> file.getFileName().toString().startsWith(PREFIX + network + "-"))
+                    .forEach(RememberedMark::discard);
+        } catch (IOException | UncheckedIOException _) {
+            // Where the folder cannot be read, nothing was remembered.
+        }
+    }
+
     /** Searches the folder. Returns 0 if nothing is remembered. */
     synchronized long recall() {
         searched = true;
@@ -94,7 +103,7 @@ final class RememberedMark {
         try {
             String name = prefix + HexFormat.of().toHexDigits(serial) + "-" + tag(secret, serial) + "-";
             var made = new Note(Files.createTempFile(SHARED_MEMORY, name, ""), serial);
-            known.stream().filter(note -> note.serial <= serial).forEach(RememberedMark::discard);
+            known.stream().filter(note -> note.serial <= serial).forEach(note -> discard(note.file));
             known.clear();
             known.add(made);
         } catch (IOException e) {
@@ -112,9 +121,9 @@ final class RememberedMark {
         }
     }
 
-    private static void discard(Note outdated) {
+    private static void discard(Path note) {
         try {
-            Files.deleteIfExists(outdated.file);
+            Files.deleteIfExists(note);
         } catch (IOException _) {
             // Another user's note cannot be deleted, and does no harm beside a higher one.
         }

@@ -80,6 +80,11 @@ public final class VoteMarkFile {
         return withoutKey(path, network, orderer).read();
     }
 
+    /** Deletes what this machine remembers of a network's marks. This is only for a network that will never run again. */
+    public static void forget(Hash network) {
+        RememberedMark.forget(network);
+    }
+
     private static VoteMarkFile withoutKey(Path path, Hash network, NodeId orderer) {
         return new VoteMarkFile(path, network, new RememberedMark(network, orderer, null, path));
     }

@@ -7,6 +7,7 @@ import granary.localnet.NodeProgram;
 import granary.protocol.genesis.Capacity;
 import granary.protocol.genesis.NodeId;
 import granary.runtime.SetupException;
+import granary.runtime.disk.VoteMarkFile;
 import granary.testbed.bench.fault.DiskImage;
 import granary.testbed.link.LinkConditions;
 import granary.testbed.link.LinkFile;
@@ -167,6 +168,7 @@ final class BenchNetwork implements AutoCloseable {
             if (used != null && isFresh) {
                 // Its data is about to go, so there is nothing for a gentler stop to save.
                 used.killAll();
+                VoteMarkFile.forget(used.genesis().network());
                 keepLogs(used);
             }
         } finally {
