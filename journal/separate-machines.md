@@ -164,3 +164,10 @@ The last five were the simulator's worst for liars who keep their seats. Here th
 **At 250,000 overload still feeds itself.** These executors needed about 20 µs a transfer, and five of them lagged. Clients then took the ledger for troubled, and 85% of the transfers went in own lanes.
 An executor applied up to 270,000 a second, of which a quarter were copies. The first run had carried about 238,000, so we feared that the code had become worse. But on these same machines `429a09eb` then saved only 162,000 a second in its first 45 s, against 180,000.
 That is one pair, by the clients' own counts, and the old run was not merged. So the machines made the difference. The three clusters cost about 510 core-hours.
+
+## With the final code
+
+One machine cannot show what real links with losses do to a large block, and the simulator had flattered the attacks. So two questions need separate machines again:
+
+1. Where do the seconds go in the six attacks above? A trace of every view should tell, and executors of 4 cores are enough for that.
+2. What do the attacks, the drill and the highest rate give on the final code, on the machines of the earlier runs?
