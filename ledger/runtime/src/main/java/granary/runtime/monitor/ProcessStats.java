@@ -1,10 +1,13 @@
 package granary.runtime.monitor;
 
+import com.sun.management.OperatingSystemMXBean;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
 /** Reads this process's id, processor time and memory use from the operating system. */
@@ -17,12 +20,12 @@ public final class ProcessStats {
     private ProcessStats() {}
 
     public static void addTo(Map<String, Long> metrics) {
-        ProcessHandle self = ProcessHandle.current();
-        metrics.put("process.pid", self.pid());
+        metrics.put("process.pid", ProcessHandle.current().pid());
         metrics.put(HEAP_LIMIT_METRIC, Runtime.getRuntime().maxMemory());
         // This clock is monotonic. Machines that both ask this process can compare their own through it.
         metrics.put("process.clock_micros", System.nanoTime() / 1000);
-        self.info().totalCpuDuration().ifPresent(cpu -> metrics.put("process.cpu_millis", cpu.toMillis()));
+        var system = (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
+        metrics.put("process.cpu_millis", TimeUnit.NANOSECONDS.toMillis(system.getProcessCpuTime()));
         memoryBytes("VmRSS:").ifPresent(bytes -> metrics.put("process.rss_bytes", bytes));
         memoryBytes("VmHWM:").ifPresent(bytes -> metrics.put("process.max_rss_bytes", bytes));
     }
