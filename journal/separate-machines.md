@@ -169,5 +169,15 @@ That is one pair, by the clients' own counts, and the old run was not merged. So
 
 One machine cannot show what real links with losses do to a large block, and the simulator had flattered the attacks. So two questions need separate machines again:
 
-1. Where do the seconds go in the six attacks above? A trace of every view should tell, and executors of 4 cores are enough for that.
+1. Where do the seconds go in the six attacks above? A trace of every view should tell.
 2. What do the attacks, the drill and the highest rate give on the final code, on the machines of the earlier runs?
+
+### The trace
+
+This is one merged run of `d710877b4` with [the fetch from all holders](withheld-batches.md) and a log of every view. The attacks were the six above, with the same liars, begun 25 s apart. It had no violation and nothing unanswered.
+**99,102 in a million were late, and the longest wait was 6.5 s,** against 222,822 and 12.6 s on other machines before. The longest waits were 6.5, 4.3, 2.6, 1.8, 3.7 and 1.9 s, in the order of the table above.
+
+Most of the late transfers were in the first attack, of stalling leaders and eleven flooding members. Honest leaders were quick there: they proposed within 50 ms, and their views took 160 to 300 ms.
+But only three blocks a second had batches, each filled its certificate with 55 to 80 of them, and 400 to 700 waited. **So on real links the limit is the certificate's room,** as [we had feared](leaders-and-backlogs.md#what-is-left).
+
+Two mistakes cost about 70 of this cluster's 133 core-hours. We first gave executors 16 GB, on which they rightly refused to start, and then waited ten minutes for a script that had failed.
