@@ -19,6 +19,7 @@ import granary.protocol.dispersal.Suspension;
 import granary.protocol.evidence.Evidence;
 import granary.protocol.evidence.store.EvidenceStore;
 import granary.protocol.follow.PieceFetcher;
+import granary.protocol.follow.PieceFetcher.Haste;
 import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
@@ -61,6 +62,7 @@ final class BatchFetcher implements EarlyFetcher.Owner {
 
     private final ForwardedPieces forwarded;
     private final LateForwarders lateForwarders;
+    private final WithheldBatches withheld;
     private final ForwarderChoice forwarders;
     private final PrefetchBudget prefetch;
     private final BatchChecker checker;
@@ -88,12 +90,13 @@ final class BatchFetcher implements EarlyFetcher.Owner {
         forwarded =
                 new ForwardedPieces(verifier.batches().code(), epoch.storage().faults(), epoch.capacity());
         lateForwarders = new LateForwarders(host.clock());
+        withheld = new WithheldBatches(host);
         forwarders = new ForwarderChoice(
-                epoch, host, identity.self().index(), verifier.batches().code().piecesForwarded());
+                epoch, host, identity.self().index(), verifier.batches().code().piecesForwarded(), withheld);
         prefetch = new PrefetchBudget(verifier.epoch(), host.clock());
         checker = new BatchChecker(verifier, host.workers(), host.clock(), this::onChecked);
         fetchers().forEach(each -> each.afterUnpacking(checker::dispatch));
-        earlyFetcher = new EarlyFetcher(verifier, host, forwarded, prefetch, this);
+        earlyFetcher = new EarlyFetcher(verifier, host, forwarded, prefetch, withheld, this);
     }
 
     void enter(Verifier next) {
@@ -139,8 +142,12 @@ final class BatchFetcher implements EarlyFetcher.Owner {
         var incomplete = new ArrayList<CertifiedBatch>();
         List<BatchDelivery> deliveries =
                 batches.stream().map(batch -> deliver(batch, block, incomplete)).toList();
+        if (!hasBacklog()) {
+            incomplete.stream().filter(batch -> forwarded.has(batch.id())).forEach(_ -> withheld.onIncomplete());
+        }
+        Haste haste = withheld.callForAllHolders() ? Haste.ASK_ALL : Haste.HEDGE_SOON;
         (hasBacklog() ? backlog : fetcher)
-                .completeAll(incomplete, forwarded::take, !hasBacklog(), fetched -> fetched.forEach(this::onFetched));
+                .completeAll(incomplete, forwarded::take, hasBacklog() ? Haste.HEDGE_LATE : haste, fetched -> fetched.forEach(this::onFetched));
         checker.dispatch();
         return deliveries;
     }
@@ -235,6 +242,9 @@ final class BatchFetcher implements EarlyFetcher.Owner {
         }
         forwarders.onOrdered(batch);
         BatchDelivery early = prefetch.claim(batch, certified.header());
+        if (early != null || forwarded.has(batch)) {
+            withheld.onOrdered(certified.header().weight(), epoch.capacity().perSecond());
+        }
         BatchDelivery delivery = early == null ? new BatchDelivery(batch) : early;
         delivery.certified = certified;
         delivery.block = block;
@@ -244,7 +254,6 @@ final class BatchFetcher implements EarlyFetcher.Owner {
             awaited.put(batch, delivery);
             Unordered unbegun = checker.withdraw(batch);
             if (unbegun != null || early == null || early.lacksPieces) {
-                earlyFetcher.cancel(batch);
                 host.monitor().count("batches_not_prefetched", 1);
                 SortedMap<NodeId, Piece> atHand = unbegun == null ? forwarded.copyOf(batch) : unbegun.pieces();
                 if (atHand.size() < epoch.piecesNeeded() && epoch.version() >= ProtocolVersions.THIRD) {
@@ -279,9 +288,13 @@ final class BatchFetcher implements EarlyFetcher.Owner {
                         pieces -> checker.add(new Ordered(delivery, certified.signedHeader(), pieces)));
     }
 
-    private void onFetched(FetchedBatch batch) {
+    /** The fetch that began before the block was final runs beside the one that began after, and the first to end stops the other. */
+    @Override
+    public void onFetched(FetchedBatch batch) {
         BatchDelivery delivery = awaited.get(batch.signed().header().id());
         if (delivery != null) {
+            earlyFetcher.cancel(delivery.batch);
+            fetchers().forEach(each -> each.cancel(delivery.batch));
             checker.add(new Ordered(delivery, batch.signed(), batch.pieces()));
         }
     }
@@ -330,6 +343,7 @@ final class BatchFetcher implements EarlyFetcher.Owner {
     private void complete(BatchDelivery delivery, PackedTransactions transactions) {
         delivery.transactions = transactions;
         forwarded.take(delivery.batch);
+        earlyFetcher.cancel(delivery.batch);
         if (awaited.remove(delivery.batch, delivery)) {
             host.monitor().time("fetch_and_check", host.clock().steadyMillis() - delivery.orderedMillis);
         }

@@ -8,6 +8,7 @@ import granary.protocol.certificate.SignedHeader;
 import granary.protocol.chain.Block;
 import granary.protocol.crypto.Hash;
 import granary.protocol.follow.PieceFetcher;
+import granary.protocol.follow.PieceFetcher.Haste;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
 import granary.protocol.genesis.Principal;
@@ -47,6 +48,9 @@ final class EarlyFetcher {
 
         void onFetched(Unordered batch);
 
+        /** The batch has become final meanwhile. */
+        void onFetched(FetchedBatch batch);
+
         void giveUp(Hash batch);
     }
 
@@ -58,6 +62,7 @@ final class EarlyFetcher {
     private final Host host;
     private final ForwardedPieces forwarded;
     private final PrefetchBudget budget;
+    private final WithheldBatches withheld;
     private final Owner owner;
     private final PieceFetcher fetcher;
     private final Map<Hash, Wanted> wanted = new LinkedHashMap<>();
@@ -70,7 +75,8 @@ final class EarlyFetcher {
     private boolean ticking;
     private long stalledFromMillis = Long.MIN_VALUE;
 
-    EarlyFetcher(Verifier verifier, Host host, ForwardedPieces forwarded, PrefetchBudget budget, Owner owner) {
+    EarlyFetcher(Verifier verifier, Host host, ForwardedPieces forwarded, PrefetchBudget budget, WithheldBatches withheld, Owner owner) {
+        this.withheld = withheld;
         this.verifier = verifier;
         this.host = host;
         this.forwarded = forwarded;
@@ -103,6 +109,9 @@ final class EarlyFetcher {
 
     void onNotarized(Block block) {
         for (CertifiedBatch batch : block.certificate().certified()) {
+            if (forwarded.has(batch.id()) && forwarded.copyOf(batch.id()).size() < verifier.epoch().piecesNeeded()) {
+                withheld.onIncomplete();
+            }
             if (wanted.size() < MAX_WANTED) {
                 wanted.put(
                         batch.id(),
@@ -217,13 +226,16 @@ final class EarlyFetcher {
                 fetcher.fetch(batch, atHand, pieces -> onFetched(new FetchedBatch(batch.signedHeader(), pieces)));
             }
         }
-        fetcher.completeAll(together, forwarded::copyOf, true, fetched -> fetched.forEach(this::onFetched));
+        Haste haste = withheld.callForAllHolders() ? Haste.ASK_ALL : Haste.HEDGE_SOON;
+        fetcher.completeAll(together, forwarded::copyOf, haste, fetched -> fetched.forEach(this::onFetched));
     }
 
     private void onFetched(FetchedBatch fetched) {
         Hash batch = fetched.signed().header().id();
         Open ended = open.remove(batch);
-        if (ended != null) {
+        if (ended != null && ended.delivery.certified != null) {
+            owner.onFetched(fetched);
+        } else if (ended != null) {
             ended.delivery.lacksPieces = false;
             host.monitor().count("batches_fetched_early", 1);
             SortedMap<NodeId, Piece> byHolder = byHolder(batch, fetched.pieces());

@@ -33,7 +33,7 @@ final class BulkFetch implements Request {
 
     private final Host host;
     private final int holders;
-    private final long leastTimeoutMillis;
+    private final PieceFetcher.Haste haste;
     private final List<WantedBatch> batches;
     private final StripeRequest request;
     private final Consumer<List<FetchedBatch>> fetched;
@@ -53,12 +53,12 @@ final class BulkFetch implements Request {
             Requester requester,
             Committee storage,
             long number,
-            long leastTimeoutMillis,
+            PieceFetcher.Haste haste,
             List<WantedBatch> batches,
             Consumer<List<FetchedBatch>> fetched,
             Consumer<List<WantedBatch>> ended) {
         this.host = host;
-        this.leastTimeoutMillis = leastTimeoutMillis;
+        this.haste = haste;
         this.batches = batches;
         this.fetched = fetched;
         this.ended = ended;
@@ -129,6 +129,9 @@ final class BulkFetch implements Request {
 
     @Override
     public int width(int timeouts) {
+        if (haste == PieceFetcher.Haste.ASK_ALL) {
+            return holders;
+        }
         return width(
                 timeouts,
                 left.stream()
@@ -159,7 +162,7 @@ final class BulkFetch implements Request {
 
     @Override
     public long leastTimeoutMillis() {
-        return leastTimeoutMillis;
+        return haste.leastTimeoutMillis;
     }
 
     @Override

@@ -80,6 +80,23 @@ public final class PieceFetcher {
     /** About what a piece's Merkle path adds to it. */
     public static final int PATH_BYTES = 200;
 
+    /** How much of its link a fetch of many batches spends to end sooner. */
+    public enum Haste {
+        /** Nobody waits for the batches. */
+        UNHURRIED(UNHURRIED_TIMEOUT_MILLIS),
+        HEDGE_LATE(BULK_TIMEOUT_MILLIS),
+        /** It hedges as soon as a single fetch would. */
+        HEDGE_SOON(MIN_TIMEOUT_MILLIS),
+        /** It asks every storage node at once, which triples the bytes unless pieces are withheld. */
+        ASK_ALL(BULK_TIMEOUT_MILLIS);
+
+        final long leastTimeoutMillis;
+
+        Haste(long leastTimeoutMillis) {
+            this.leastTimeoutMillis = leastTimeoutMillis;
+        }
+    }
+
     private final Verifier verifier;
     private final Host host;
     private final BatchCode code;
@@ -177,31 +194,19 @@ public final class PieceFetcher {
      * their certificates.
      */
     public void fetchAll(List<CertifiedBatch> batches, Consumer<List<FetchedBatch>> some) {
-        fetchAll(batches, _ -> Collections.emptySortedMap(), BULK_TIMEOUT_MILLIS, some);
+        completeAll(batches, _ -> Collections.emptySortedMap(), Haste.HEDGE_LATE, some);
     }
 
     /** Does the same for batches that nobody waits for, and so hedges later. */
     public void fetchAllUnhurried(List<CertifiedBatch> batches, Consumer<List<FetchedBatch>> some) {
-        fetchAll(batches, _ -> Collections.emptySortedMap(), UNHURRIED_TIMEOUT_MILLIS, some);
+        completeAll(batches, _ -> Collections.emptySortedMap(), Haste.UNHURRIED, some);
     }
 
-    /**
-     * Fetches likewise, starting with unchecked pieces that holders have already sent, which are too few for each batch.
-     *
-     * @param isUrgent whether to hedge as soon as a single fetch would
-     */
+    /** Fetches likewise, starting with unchecked pieces that holders have already sent, which are too few for each batch. */
     public void completeAll(
             List<CertifiedBatch> batches,
             Function<Hash, SortedMap<NodeId, Piece>> atHand,
-            boolean isUrgent,
-            Consumer<List<FetchedBatch>> some) {
-        fetchAll(batches, atHand, isUrgent ? MIN_TIMEOUT_MILLIS : BULK_TIMEOUT_MILLIS, some);
-    }
-
-    private void fetchAll(
-            List<CertifiedBatch> batches,
-            Function<Hash, SortedMap<NodeId, Piece>> atHand,
-            long leastTimeoutMillis,
+            Haste haste,
             Consumer<List<FetchedBatch>> some) {
         Consumer<WantedBatch> singly =
                 batch -> fetchSingly(batch, Collections.emptySortedMap(), one -> some.accept(List.of(one)));
@@ -211,12 +216,12 @@ public final class PieceFetcher {
             atHand.apply(batch.id).forEach((holder, piece) -> batch.offer(holder, piece, host.monitor()));
         }
         for (List<WantedBatch> run : new BulkRuns(code).ofAlike(all)) {
-            if (run.size() == 1
+            if ((run.size() == 1 && haste != Haste.ASK_ALL)
                     || isLikelyPacked(run.getFirst().id)
                     || (hasLeavers && run.stream().anyMatch(batch -> isOfEarlierEpoch(batch.certified)))) {
                 run.forEach(singly);
             } else {
-                fetchInBulk(run, leastTimeoutMillis, some, left -> left.forEach(singly));
+                fetchInBulk(run, haste, some, left -> left.forEach(singly));
             }
         }
     }
@@ -226,7 +231,7 @@ public final class PieceFetcher {
         var fetched = new ArrayList<FetchedBatch>();
         fetchInBulk(
                 run.stream().map(this::wanted).toList(),
-                BULK_TIMEOUT_MILLIS,
+                Haste.HEDGE_LATE,
                 fetched::addAll,
                 _ -> done.accept(fetched));
     }
@@ -326,12 +331,12 @@ public final class PieceFetcher {
 
     private void fetchInBulk(
             List<WantedBatch> run,
-            long leastTimeoutMillis,
+            Haste haste,
             Consumer<List<FetchedBatch>> some,
             Consumer<List<WantedBatch>> ended) {
         // An answer to another fetcher, or to an earlier incarnation, must not be taken for a false one.
         long number = host.random().nextLong();
-        var bulk = new BulkFetch(host, requester, storage, number, leastTimeoutMillis, run, some, left -> {
+        var bulk = new BulkFetch(host, requester, storage, number, haste, run, some, left -> {
             if (bulks.remove(number) != null) {
                 run.forEach(batch ->
                         inBulk.computeIfPresent(batch.id, (_, shared) -> shared.batch.equals(batch) ? null : shared));
