@@ -4,6 +4,8 @@ import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.MerkleTree;
 import granary.protocol.genesis.Timing;
 import granary.protocol.state.Seal;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 
 /**
@@ -36,6 +38,10 @@ public final class OrderingProgress {
     private static final int REGULAR_BLOCKS = 11;
 
     private final Timing timing;
+
+    /** When the latest few seals with results were due, oldest first, if execution had room for those blocks. */
+    private final Deque<Long> lastWork = new ArrayDeque<>();
+
     private long quorumSinceMillis = Long.MAX_VALUE;
     private long overloadConfirmedMillis = LedgerClock.NEVER;
     private long lagConfirmedMillis = LedgerClock.NEVER;
@@ -49,8 +55,8 @@ public final class OrderingProgress {
     private long heardMillis = LedgerClock.NEVER;
     private long workHeardMillis = LedgerClock.NEVER;
     private boolean lastWorked;
-    private boolean wasPrompt;
     private boolean wasIdle;
+    private boolean hadRoom;
     private boolean crowded;
     private int blocksOfBacklog;
     private long promptInARow;
@@ -106,10 +112,19 @@ public final class OrderingProgress {
         lastWorked = worked;
         promptInARow = prompt && views == blocks ? promptInARow + 1 : 0;
         // Execution has room again, so whatever waits now is not waiting for that.
-        if (prompt && wasPrompt) {
+        boolean hasRoom = prompt || lagMillis <= timing.receiptDeadlineMillis() / 2;
+        if (hasRoom && hadRoom) {
             overloadConfirmedMillis = LedgerClock.NEVER;
         }
-        wasPrompt = prompt;
+        hadRoom = hasRoom;
+        if (!hasRoom) {
+            lastWork.clear();
+        } else if (worked && !heldBack) {
+            lastWork.add(dueMillis);
+            if (lastWork.size() > BLOCKS_TO_DRAIN) {
+                lastWork.remove();
+            }
+        }
         boolean isSound = !isStrained(nowMillis) && (!isLedgerLate(nowMillis) || promptInARow >= PROMPT_AGAIN);
         if (!heldBack) {
             long stepMillis = isSound && (worked || onTime)
@@ -150,6 +165,17 @@ public final class OrderingProgress {
     /** Whether a sealed block has results, and was made so late that it could have held what was sent at that time. */
     public boolean hasWorkedPast(long sentMillis) {
         return workDueMillis - sentMillis >= allowanceMillis() - 2 * timing.tickMillis();
+    }
+
+    /**
+     * Whether the last few blocks with results could each have held what was sent at that time, and brought nothing from its disperser.
+     * A backlog would have begun to drain.
+     */
+    public boolean hasWorkedWithout(long sentMillis, long deliveredMillis, long nowMillis) {
+        return lastWork.size() == BLOCKS_TO_DRAIN
+                && !isStrained(nowMillis)
+                && lastWork.element() - sentMillis >= allowanceMillis() - 2 * timing.tickMillis()
+                && lastWork.element() > deliveredMillis;
     }
 
     /** Whether the latest blocks were all prompt, with no failed view among them. */

@@ -153,7 +153,9 @@ final class Shortcut {
 
     /** Whether the ledger has gone on without a parcel that a disperser has promised to keep. */
     boolean isPassedOver(Parcel parcel, long nowMillis) {
-        return ledger.progress().hasPassed(countsFromMillis(parcel) + choice.graceMillis(nowMillis), nowMillis)
+        long fromMillis = countsFromMillis(parcel) + choice.graceMillis(nowMillis);
+        return ledger.progress().hasPassed(fromMillis, nowMillis)
+                || (parcel.disperser != null && ledger.progress().hasWorkedWithout(fromMillis, parcel.disperser.deliveredMillis, nowMillis))
                 || nowMillis - parcel.handedMillis >= timing.batchLifetimeMillis();
     }
 

@@ -160,7 +160,7 @@ final class ForwarderChoice {
         });
         List<NodeId> holders = epoch.storage().nodes();
         nextReminded = (nextReminded + 1) % holders.size();
-        boolean wantsAll = withheld.callForAllHolders();
+        boolean wantsAll = Boolean.getBoolean("wide") && withheld.callForAllHolders();
         for (NodeId holder : holders) {
             boolean wanted = (wantsAll || chosen.containsKey(holder)) && !full.contains(holder) && !late.contains(holder);
             tell(holder, wanted, holder.index() == nextReminded);

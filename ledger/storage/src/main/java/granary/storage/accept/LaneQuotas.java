@@ -209,6 +209,11 @@ public final class LaneQuotas {
         return quota.unorderedWeight <= Math.min(mostReserved, quota.reservedWeight) + earnedWeight;
     }
 
+    /** Whether no more of the lane waits than it has lately had ordered, so that its batches are likely to be ordered too. */
+    boolean hasEarnedForwarding(Principal lane) {
+        return of(lane).unorderedWeight <= of(lane).recentWeight;
+    }
+
     /**
      * While blocks are slow, a client's whole send window waits to be ordered, and is no sign of a backlog. That window
      * is at most a block's weight.

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -53,7 +54,7 @@ public final class PieceForwarder {
 
     void forward(List<Store> stores) {
         if (isChainSlow()) {
-            send(executors.stream(), stores);
+            sendAll(executors.stream(), stores);
             return;
         }
         send(executors.stream().filter(each -> wantedBy.getOrDefault(each, false)), stores);
@@ -73,6 +74,14 @@ public final class PieceForwarder {
     }
 
     private void send(Stream<NodeId> wanting, List<Store> stores) {
+        Map<Boolean, List<NodeId>> byDrained = wanting.collect(Collectors.partitioningBy(each -> FW == 0 || host.network().isDrained(each)));
+        sendAll(byDrained.getOrDefault(true, List.of()).stream(), stores);
+        sendAll(byDrained.getOrDefault(false, List.of()).stream(), stores.stream().filter(store -> FW == 1 && quotas.hasEarnedForwarding(store.signedHeader().header().disperser())).toList());
+    }
+
+    private static final int FW = Integer.getInteger("fw", 1);
+
+    private void sendAll(Stream<NodeId> wanting, List<Store> stores) {
         var message = new ArrayList<Store>();
         int bytes = 0;
         for (Store store : stores) {
