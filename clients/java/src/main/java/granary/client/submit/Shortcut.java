@@ -155,7 +155,8 @@ final class Shortcut {
     boolean isPassedOver(Parcel parcel, long nowMillis) {
         long fromMillis = countsFromMillis(parcel) + choice.graceMillis(nowMillis);
         return ledger.progress().hasPassed(fromMillis, nowMillis)
-                || (parcel.disperser != null && ledger.progress().hasWorkedWithout(fromMillis, parcel.disperser.deliveredMillis, nowMillis))
+                || (parcel.disperser != null
+                        && ledger.progress().hasWorkedWithout(fromMillis, parcel.disperser.deliveredMillis, nowMillis))
                 || nowMillis - parcel.handedMillis >= timing.batchLifetimeMillis();
     }
 

@@ -92,7 +92,7 @@ final class BatchFetcher implements EarlyFetcher.Owner {
         lateForwarders = new LateForwarders(host.clock());
         withheld = new WithheldBatches(host);
         forwarders = new ForwarderChoice(
-                epoch, host, identity.self().index(), verifier.batches().code().piecesForwarded(), withheld);
+                epoch, host, identity.self().index(), verifier.batches().code().piecesForwarded());
         prefetch = new PrefetchBudget(verifier.epoch(), host.clock());
         checker = new BatchChecker(verifier, host.workers(), host.clock(), this::onChecked);
         fetchers().forEach(each -> each.afterUnpacking(checker::dispatch));
@@ -145,9 +145,9 @@ final class BatchFetcher implements EarlyFetcher.Owner {
         if (!hasBacklog()) {
             incomplete.stream().filter(batch -> forwarded.has(batch.id())).forEach(_ -> withheld.onIncomplete());
         }
-        Haste haste = withheld.callForAllHolders() ? Haste.ASK_ALL : Haste.HEDGE_SOON;
+        Haste haste = hasBacklog() ? Haste.HEDGE_LATE : withheld.haste();
         (hasBacklog() ? backlog : fetcher)
-                .completeAll(incomplete, forwarded::take, hasBacklog() ? Haste.HEDGE_LATE : haste, fetched -> fetched.forEach(this::onFetched));
+                .completeAll(incomplete, forwarded::take, haste, fetched -> fetched.forEach(this::onFetched));
         checker.dispatch();
         return deliveries;
     }
@@ -181,7 +181,11 @@ final class BatchFetcher implements EarlyFetcher.Owner {
     /** A piece that finds no room, or comes too late, is fetched as well, so the link would carry it twice. */
     void reviewForwarders(boolean isBehind) {
         protectPieces(isBehind);
-        forwarders.review(Set.copyOf(forwarded.fullHolders()), lateForwarders.holders());
+        List<NodeId> late = lateForwarders.holders();
+        forwarders.review(Set.copyOf(forwarded.fullHolders()), late);
+        if (2 * late.size() > epoch.piecesNeeded()) {
+            withheld.onLinkFull();
+        }
     }
 
     /** At the tip nothing is protected, since the piece that has waited longest is then the least likely to be ordered. */

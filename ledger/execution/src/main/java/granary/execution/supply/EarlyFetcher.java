@@ -8,7 +8,6 @@ import granary.protocol.certificate.SignedHeader;
 import granary.protocol.chain.Block;
 import granary.protocol.crypto.Hash;
 import granary.protocol.follow.PieceFetcher;
-import granary.protocol.follow.PieceFetcher.Haste;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
 import granary.protocol.genesis.Principal;
@@ -75,7 +74,13 @@ final class EarlyFetcher {
     private boolean ticking;
     private long stalledFromMillis = Long.MIN_VALUE;
 
-    EarlyFetcher(Verifier verifier, Host host, ForwardedPieces forwarded, PrefetchBudget budget, WithheldBatches withheld, Owner owner) {
+    EarlyFetcher(
+            Verifier verifier,
+            Host host,
+            ForwardedPieces forwarded,
+            PrefetchBudget budget,
+            WithheldBatches withheld,
+            Owner owner) {
         this.withheld = withheld;
         this.verifier = verifier;
         this.host = host;
@@ -109,7 +114,8 @@ final class EarlyFetcher {
 
     void onNotarized(Block block) {
         for (CertifiedBatch batch : block.certificate().certified()) {
-            if (forwarded.has(batch.id()) && forwarded.copyOf(batch.id()).size() < verifier.epoch().piecesNeeded()) {
+            if (forwarded.has(batch.id())
+                    && forwarded.copyOf(batch.id()).size() < verifier.epoch().piecesNeeded()) {
                 withheld.onIncomplete();
             }
             if (wanted.size() < MAX_WANTED) {
@@ -226,8 +232,7 @@ final class EarlyFetcher {
                 fetcher.fetch(batch, atHand, pieces -> onFetched(new FetchedBatch(batch.signedHeader(), pieces)));
             }
         }
-        Haste haste = withheld.callForAllHolders() ? Haste.ASK_ALL : Haste.HEDGE_SOON;
-        fetcher.completeAll(together, forwarded::copyOf, haste, fetched -> fetched.forEach(this::onFetched));
+        fetcher.completeAll(together, forwarded::copyOf, withheld.haste(), fetched -> fetched.forEach(this::onFetched));
     }
 
     private void onFetched(FetchedBatch fetched) {

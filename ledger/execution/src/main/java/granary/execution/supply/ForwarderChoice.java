@@ -53,7 +53,6 @@ final class ForwarderChoice {
 
     private final Host host;
     private final int count;
-    private final WithheldBatches withheld;
     private final Map<NodeId, Forwarder> chosen = new LinkedHashMap<>();
 
     /** The other holders, in the order in which those that have failed equally often will be tried. */
@@ -65,8 +64,7 @@ final class ForwarderChoice {
     private int nextReminded;
 
     /** Executors begin at different places in one order of the holders, so that each holder has about as many to serve. */
-    ForwarderChoice(Epoch epoch, Host host, int executor, int count, WithheldBatches withheld) {
-        this.withheld = withheld;
+    ForwarderChoice(Epoch epoch, Host host, int executor, int count) {
         this.epoch = epoch;
         this.host = host;
         this.count = count;
@@ -147,9 +145,6 @@ final class ForwarderChoice {
             return;
         }
         boolean isLinkFull = 2 * late.stream().filter(chosen::containsKey).count() > count;
-        if (isLinkFull || 2 * full.size() > count) {
-            withheld.onNoRoom();
-        }
         new LinkedHashMap<>(chosen).forEach((holder, forwarder) -> {
             boolean isSlow = forwarder.owedHits >= MAX_MISSES * HITS_PER_MISS || late.contains(holder);
             if (!host.network().isConnected(holder)) {
@@ -160,9 +155,8 @@ final class ForwarderChoice {
         });
         List<NodeId> holders = epoch.storage().nodes();
         nextReminded = (nextReminded + 1) % holders.size();
-        boolean wantsAll = Boolean.getBoolean("wide") && withheld.callForAllHolders();
         for (NodeId holder : holders) {
-            boolean wanted = (wantsAll || chosen.containsKey(holder)) && !full.contains(holder) && !late.contains(holder);
+            boolean wanted = chosen.containsKey(holder) && !full.contains(holder) && !late.contains(holder);
             tell(holder, wanted, holder.index() == nextReminded);
         }
     }

@@ -1,24 +1,25 @@
 package granary.execution.supply;
 
+import granary.protocol.follow.PieceFetcher.Haste;
 import granary.protocol.limit.TokenBucket;
 import granary.protocol.port.Host;
 
 /**
  * Notices that batches reach this executor with only some of their pieces. Liars can leave a batch with just twenty honest holders,
  * and no choice of 24 forwarders then has enough of it. Finding those twenty by trial takes several timeouts for each block. So for a while
- * the executor <b>asks all holders</b>, both to forward and in a fetch. That triples the bytes, so it is done only where there is room for them.
+ * the executor's fetches ask all holders at once. That can triple their bytes, so it is done only where there is room for them. See journal/withheld-batches.md.
  */
 final class WithheldBatches {
-    /** Up to this many batches a second may lack pieces by chance. */
+    /** Up to this many batches a second may reach an executor with too few pieces by chance. */
     private static final int TOLERATED_PER_SECOND = 2;
 
-    /** For how long after more than that all holders are asked. */
-    private static final long ASK_ALL_MILLIS = 10_000;
+    /** For how long all holders are asked, once more batches have lacked pieces than chance explains. */
+    private static final long ASK_ALL_MILLIS = 3000;
 
-    /** All holders are asked only while the batches that they forward weigh less than this percentage of the capacity. */
+    /** All holders are asked only while the forwarded batches that are ordered weigh less than this percentage of the capacity. */
     private static final int MOST_LOAD_PERCENT = 50;
 
-    /** That load is averaged over this many seconds, since blocks come in bursts after a stall. */
+    /** An executor averages the weight of forwarded batches over this many seconds, since blocks come in bursts after a stall. */
     private static final int LOAD_SECONDS = 2;
 
     private final Host host;
@@ -55,15 +56,14 @@ final class WithheldBatches {
         }
     }
 
-    /** Pieces are late or find no room, so more of them would only make that worse. */
-    void onNoRoom() {
+    void onLinkFull() {
         heldOffUntilMillis = host.clock().steadyMillis() + ASK_ALL_MILLIS;
     }
 
-    boolean callForAllHolders() {
+    /** Returns how to fetch the batches of a new block. */
+    Haste haste() {
         long nowMillis = host.clock().steadyMillis();
-        return nowMillis < askAllUntilMillis
-                && nowMillis >= heldOffUntilMillis
-                && !host.workers().isCrowded();
+        boolean hasRoom = nowMillis >= heldOffUntilMillis && !host.workers().isCrowded();
+        return hasRoom && nowMillis < askAllUntilMillis ? Haste.ASK_ALL : Haste.HEDGE_SOON;
     }
 }

@@ -20,7 +20,7 @@ class ForwarderChoiceTest {
 
     private final SimWorld world = new SimWorld(1, new NetworkSize(4, 60, 4));
     private final ScriptedMachine executor = world.scripted(NodeId.execution(0));
-    private final ForwarderChoice choice = new ForwarderChoice(world.genesis(), executor.host(), 0, COUNT, new WithheldBatches(executor.host()));
+    private final ForwarderChoice choice = new ForwarderChoice(world.genesis(), executor.host(), 0, COUNT);
     private final NavigableSet<NodeId> asked = new TreeSet<>();
     private long batches;
 

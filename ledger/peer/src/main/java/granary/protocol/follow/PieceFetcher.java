@@ -230,10 +230,7 @@ public final class PieceFetcher {
     public void tryAll(List<CertifiedBatch> run, Consumer<List<FetchedBatch>> done) {
         var fetched = new ArrayList<FetchedBatch>();
         fetchInBulk(
-                run.stream().map(this::wanted).toList(),
-                Haste.HEDGE_LATE,
-                fetched::addAll,
-                _ -> done.accept(fetched));
+                run.stream().map(this::wanted).toList(), Haste.HEDGE_LATE, fetched::addAll, _ -> done.accept(fetched));
     }
 
     /** Divides the batches into those that one request each may name. */
@@ -330,10 +327,7 @@ public final class PieceFetcher {
     }
 
     private void fetchInBulk(
-            List<WantedBatch> run,
-            Haste haste,
-            Consumer<List<FetchedBatch>> some,
-            Consumer<List<WantedBatch>> ended) {
+            List<WantedBatch> run, Haste haste, Consumer<List<FetchedBatch>> some, Consumer<List<WantedBatch>> ended) {
         // An answer to another fetcher, or to an earlier incarnation, must not be taken for a false one.
         long number = host.random().nextLong();
         var bulk = new BulkFetch(host, requester, storage, number, haste, run, some, left -> {

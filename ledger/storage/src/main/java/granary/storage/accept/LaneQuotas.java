@@ -204,14 +204,16 @@ public final class LaneQuotas {
     boolean mayForward(Principal lane) {
         Quota quota = of(lane);
         int mostReserved = epoch.capacity().scaled(MAX_FORWARDED_WEIGHT);
-        long earnedWeight =
-                Math.max(quota.recentWeight, recentWeightOfAll / epoch.members().size());
-        return quota.unorderedWeight <= Math.min(mostReserved, quota.reservedWeight) + earnedWeight;
+        return quota.unorderedWeight <= Math.min(mostReserved, quota.reservedWeight) + earnedWeight(quota);
     }
 
     /** Whether no more of the lane waits than it has lately had ordered, so that its batches are likely to be ordered too. */
     boolean hasEarnedForwarding(Principal lane) {
-        return of(lane).unorderedWeight <= of(lane).recentWeight;
+        return of(lane).unorderedWeight <= earnedWeight(of(lane));
+    }
+
+    private long earnedWeight(Quota quota) {
+        return Math.max(quota.recentWeight, recentWeightOfAll / epoch.members().size());
     }
 
     /**

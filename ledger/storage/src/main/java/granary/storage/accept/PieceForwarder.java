@@ -54,15 +54,26 @@ public final class PieceForwarder {
 
     void forward(List<Store> stores) {
         if (isChainSlow()) {
-            sendAll(executors.stream(), stores);
+            send(executors.stream(), stores);
             return;
         }
-        send(executors.stream().filter(each -> wantedBy.getOrDefault(each, false)), stores);
+        Map<Boolean, List<NodeId>> byDrained = executors.stream()
+                .filter(each -> wantedBy.getOrDefault(each, false))
+                .collect(Collectors.partitioningBy(host.network()::isDrained));
+        byDrained.forEach((isDrained, some) -> send(some.stream(), isDrained ? stores : likelyToBeOrdered(stores)));
         send(
                 executors.stream().filter(each -> !wantedBy.containsKey(each)),
                 stores.stream()
                         .filter(store -> code.isForwarded(store.piece().index()))
                         .toList());
+    }
+
+    /** A link with a queue is sent only these. Junk in that queue would hold up the answers that a final block waits for. */
+    private List<Store> likelyToBeOrdered(List<Store> stores) {
+        return stores.stream()
+                .filter(store ->
+                        quotas.hasEarnedForwarding(store.signedHeader().header().disperser()))
+                .toList();
     }
 
     /**
@@ -74,14 +85,6 @@ public final class PieceForwarder {
     }
 
     private void send(Stream<NodeId> wanting, List<Store> stores) {
-        Map<Boolean, List<NodeId>> byDrained = wanting.collect(Collectors.partitioningBy(each -> FW == 0 || host.network().isDrained(each)));
-        sendAll(byDrained.getOrDefault(true, List.of()).stream(), stores);
-        sendAll(byDrained.getOrDefault(false, List.of()).stream(), stores.stream().filter(store -> FW == 1 && quotas.hasEarnedForwarding(store.signedHeader().header().disperser())).toList());
-    }
-
-    private static final int FW = Integer.getInteger("fw", 1);
-
-    private void sendAll(Stream<NodeId> wanting, List<Store> stores) {
         var message = new ArrayList<Store>();
         int bytes = 0;
         for (Store store : stores) {
