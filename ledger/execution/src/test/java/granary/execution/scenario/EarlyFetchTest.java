@@ -17,6 +17,7 @@ import granary.protocol.message.ChainMessage.Notarized;
 import granary.protocol.message.StorageMessage;
 import granary.protocol.transaction.Transaction;
 import granary.testbed.sim.NetworkSize;
+import granary.testbed.sim.SimNetwork;
 import granary.testbed.sim.SimNode;
 import granary.testbed.sim.SimWorld;
 import granary.testbed.sim.TestGenesis;
@@ -66,6 +67,39 @@ class EarlyFetchTest {
         world.runFor(800);
 
         expectItToRunWithoutHolders();
+    }
+
+    @Test
+    void aFetchThatIsUnderWayWhenItsBlockBecomesFinalStillCounts() {
+        SimNetwork.Rule held = world.links().hold(envelope -> envelope.carries(StorageMessage.PiecesAnswer.class));
+        Transaction other = layer.transfer(1, 2, 1);
+        List<SignedHeader> both = List.of(batch, layer.disperse(other));
+        announce(world.genesis().ordering().quorum(), both);
+        world.links().drop(envelope -> envelope.carries(StorageMessage.PiecesQuery.class));
+        layer.order(both, List.of(transfer, other));
+        world.runFor(100);
+
+        held.lift();
+
+        world.runUntil(() -> layer.executor(0).monitor().metric("transactions_applied") == 2, 300);
+    }
+
+    /** The holders that answer are those that are asked last. */
+    @Test
+    void batchesThatOnlyTwentyHoldersServeCostNoTimeout() {
+        List<Transaction> transfers =
+                Stream.generate(() -> layer.transfer(1, 2, 1)).limit(5).toList();
+        List<SignedHeader> withheld = transfers.stream().map(layer::disperse).toList();
+        forwardFromHalfOfTheHolders(withheld);
+        world.runFor(50);
+        world.links()
+                .drop(envelope -> envelope.carries(StorageMessage.PiecesAnswer.class)
+                        && envelope.from() instanceof SimNode holder
+                        && holder.id().index() < 40);
+
+        layer.order(withheld, transfers);
+
+        world.runUntil(() -> layer.executor(0).monitor().metric("transactions_applied") == 5, 100);
     }
 
     @Test

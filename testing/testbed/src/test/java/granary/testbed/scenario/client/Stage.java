@@ -64,6 +64,9 @@ final class Stage {
 
     boolean ordering = true;
 
+    /** Whether each block has a transfer of some other client. */
+    boolean othersPay;
+
     private final Map<NodeId, ScriptedMachine> puppets = new TreeMap<>();
     private final Map<NodeId, Consumer<Message>> voices = new TreeMap<>();
     private final Map<NodeId, Set<TransactionKey>> watches = new TreeMap<>();
@@ -248,15 +251,19 @@ final class Stage {
     private void order() {
         world.after(BLOCK_MILLIS, this::order);
         // As in the real ledger, a block with batches is followed by another at once.
-        boolean due = !certified.isEmpty()
+        boolean due = othersPay
+                || !certified.isEmpty()
                 || lastBlockHadBatches
                 || world.wallMillis() - chain.seal().timeMillis() >= IDLE_BLOCK_MILLIS;
         if (ordering && due) {
             long timeMillis = world.wallMillis();
-            List<TransactionKey> block = certified.stream()
+            var block = new ArrayList<TransactionKey>();
+            certified.stream()
                     .filter(batch -> batch.cutMillis() <= timeMillis && timeMillis <= batch.expiryMillis())
-                    .flatMap(batch -> batch.keys().stream())
-                    .toList();
+                    .forEach(batch -> block.addAll(batch.keys()));
+            if (othersPay) {
+                block.add(transfer(1).key());
+            }
             lastBlockHadBatches = !block.isEmpty();
             certified.removeIf(batch -> batch.cutMillis() <= timeMillis);
             world.after(BLOCK_MILLIS / 2, () -> seal(timeMillis, block));
