@@ -143,7 +143,8 @@ final class BatchFetcher implements EarlyFetcher.Owner {
         List<BatchDelivery> deliveries =
                 batches.stream().map(batch -> deliver(batch, block, incomplete)).toList();
         if (!hasBacklog()) {
-            incomplete.stream().filter(batch -> forwarded.has(batch.id())).forEach(_ -> withheld.onIncomplete());
+            incomplete.forEach(
+                    batch -> withheld.onNamed(forwarded.copyOf(batch.id()).size(), epoch.piecesNeeded()));
         }
         Haste haste = hasBacklog() ? Haste.HEDGE_LATE : withheld.haste();
         (hasBacklog() ? backlog : fetcher)

@@ -114,10 +114,8 @@ final class EarlyFetcher {
 
     void onNotarized(Block block) {
         for (CertifiedBatch batch : block.certificate().certified()) {
-            if (forwarded.has(batch.id())
-                    && forwarded.copyOf(batch.id()).size() < verifier.epoch().piecesNeeded()) {
-                withheld.onIncomplete();
-            }
+            withheld.onNamed(
+                    forwarded.copyOf(batch.id()).size(), verifier.epoch().piecesNeeded());
             if (wanted.size() < MAX_WANTED) {
                 wanted.put(
                         batch.id(),

@@ -10,7 +10,7 @@ import granary.protocol.port.Host;
  * the executor's fetches ask all holders at once. That can triple their bytes, so it is done only where there is room for them. See journal/withheld-batches.md.
  */
 final class WithheldBatches {
-    /** Up to this many batches a second may reach an executor with too few pieces by chance. */
+    /** Up to this many batches a second may reach an executor with far too few pieces by chance. */
     private static final int TOLERATED_PER_SECOND = 2;
 
     /** For how long all holders are asked, once more batches have lacked pieces than chance explains. */
@@ -35,8 +35,11 @@ final class WithheldBatches {
         tolerated = new TokenBucket(TOLERATED_PER_SECOND, TOLERATED_PER_SECOND, weighedMillis);
     }
 
-    /** A new block names a batch of which some pieces were forwarded, but too few. */
-    void onIncomplete() {
+    /** A new block names a batch of which so many pieces are at hand. Forwarders that fail take away only a few, and no piece at all shows a flood. */
+    void onNamed(int pieces, int piecesNeeded) {
+        if (pieces == 0 || 3 * pieces >= 2 * piecesNeeded) {
+            return;
+        }
         long nowMillis = host.clock().steadyMillis();
         if (tolerated.waitMillis(nowMillis) == 0) {
             tolerated.spend(1, nowMillis);
