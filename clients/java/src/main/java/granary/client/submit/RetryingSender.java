@@ -264,13 +264,22 @@ public final class RetryingSender implements Disperser.Owner {
      */
     @Override
     public int periodsToNextBatch(int underWay) {
-        boolean awaitsCopies = hasLeftShortcut
-                && host.clock().steadyMillis() - lastByShortcutMillis
-                        <= timing.receiptDeadlineMillis() + timing.tickMillis();
-        int periods = share.periodsToNextBatch(awaitsCopies ? 0 : underWay);
+        int periods = share.periodsToNextBatch(awaitsCopies() ? 0 : underWay);
         return ledger.progress().isShortOfProcessors(host.clock().steadyMillis())
                 ? Math.max(periods, PERIODS_IF_CROWDED)
                 : periods;
+    }
+
+    /** Late lanes cut in the same ticks. Their batches then share signatures, so that a block holds more of them. */
+    @Override
+    public int periodsBetweenCuts(long oldestWaitMillis) {
+        return oldestWaitMillis >= timing.receiptDeadlineMillis() && !awaitsCopies() && processes() == 1 ? 2 : 1;
+    }
+
+    private boolean awaitsCopies() {
+        return hasLeftShortcut
+                && host.clock().steadyMillis() - lastByShortcutMillis
+                        <= timing.receiptDeadlineMillis() + timing.tickMillis();
     }
 
     @Override
