@@ -40,7 +40,7 @@ Strain ended only with two seals under 200 ms, so one stall of execution bought 
 
 With three slow honest orderers and Zipf members, `searched-void-and-hoard` has four blocks a second, and late transfers wait 1.3 s at the orderers. A tick's signatures take 2.5 kB however few batches share them,
 and own lanes that had slowed down cut in different ticks. A lane whose oldest batch has waited a deadline now cuts only in every fourth tick, the same for all.
-In one pair of runs late transfers fell from 35% to 22%, and the longest wait stayed at 3.7 s. That trial also cut in every eighth tick after two deadlines, which was left out since it would lengthen the wait after an outage.
+In one pair of runs late transfers fell from 35% to 22%, and the longest wait stayed at 3.7 s. Lanes that are late because seals lag keep their pace, since `FailOverTest` showed that a client behind a slow link lost by it. That trial also cut in every eighth tick after two deadlines, which was left out since it would lengthen the wait after an outage.
 
 ## What is left
 

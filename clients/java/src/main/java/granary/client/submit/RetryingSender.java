@@ -273,7 +273,8 @@ public final class RetryingSender implements Disperser.Owner {
     /** Late lanes cut in the same ticks. Their batches then share signatures, so that a block holds more of them. */
     @Override
     public int periodsBetweenCuts(long oldestWaitMillis) {
-        return oldestWaitMillis >= timing.receiptDeadlineMillis() && !awaitsCopies() && processes() == 1 ? 2 : 1;
+        boolean waitsForOrdering = oldestWaitMillis >= timing.receiptDeadlineMillis() && !congested;
+        return waitsForOrdering && !awaitsCopies() && processes() == 1 ? 2 : 1;
     }
 
     private boolean awaitsCopies() {

@@ -13,8 +13,6 @@ import granary.testbed.sim.SimMessage;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** A member whose disperser fails moves to another shared one, which adds no batch. All times are simulated. */
 class SecondDisperserTest {
@@ -81,19 +79,16 @@ class SecondDisperserTest {
     }
 
     /** Liars can make every seal seem this late, by dating one block ahead. */
-    @ParameterizedTest
-    @ValueSource(longs = {250, 1000})
-    void aSmallLagOfAllSealsDoesNotShieldADisperserThatDeliversNothing(long earlierLagMillis) {
+    @Test
+    void aSmallLagOfAllSealsDoesNotShieldADisperserThatDeliversNothing() {
         long lagMillis = 250;
         stage.othersPay = true;
-        stage.genesis.execution().nodes().forEach(executor -> stage.executorLags(executor, earlierLagMillis));
-        stage.load(1500);
         stage.genesis.execution().nodes().forEach(executor -> stage.executorLags(executor, lagMillis));
-        stage.load(1000);
+        stage.load(2500);
 
         stage.storage.censor(first, _ -> true);
 
-        assertSettledWithin(DEADLINE_MILLIS + 200 + USUAL_MILLIS + 3 * lagMillis, stage.load(2000));
+        assertSettledWithin(DEADLINE_MILLIS + 200 + USUAL_MILLIS + 2 * lagMillis, stage.load(2000));
     }
 
     @Test
