@@ -26,7 +26,8 @@ That hid the ledger from the clients, who then waited for lying dispersers as if
 The first two runs had 4 s of load, and the others 3. We had expected most from having all holders forward. It put the junk on the links that had been free, and those have the narrowest windows.
 The commit "Try forwarding by all holders, and none on a link with a queue" has these variants. Forwarding nothing was not kept, since an honest burst would then be fetched too.
 
-Asking all holders can triple a fetch's bytes. `WithheldBatches` therefore does so only for 3 s after several batches lacked over a third of their pieces. It never does on a crowded machine, behind a full link, or above half of the capacity.
+Asking all holders can triple a fetch's bytes. `WithheldBatches` therefore does so only for 3 s after several batches lacked over a third of their pieces. It never does on a crowded machine, above half of the capacity, or while seven forwarders are paused.
+`LaggingExecutorTest` showed the need for the last. Seven lying forwarders could get themselves paused, which would bring back the fetch by trial.
 
 ## Clients kept a disperser that delivered nothing
 
@@ -34,7 +35,7 @@ A lying leader dates its block a second ahead. That resets the clients' measure 
 Strain ended only with two seals under 200 ms, so one stall of execution bought the liars 5 s of fourfold patience.
 
 - Strain now ends with two seals that lag by at most D/2.
-- A promise is broken once three blocks with results could each have held the parcel, and its disperser has delivered nothing since the first of them. That does not apply under strain, or while seals lag by over D/2.
+- A promise is broken once three blocks with results could each have held the parcel, and its disperser has delivered nothing since the first of them. That does not apply under strain, on a crowded machine, or while seals lag by over D/2.
 
 ## Room in the certificate
 

@@ -169,10 +169,11 @@ public final class OrderingProgress {
 
     /**
      * Whether the last few blocks with results could each have held what was sent at that time, and brought nothing from its disperser.
-     * A backlog would have begun to drain.
+     * A backlog would have begun to drain. On a crowded machine a needless copy costs too much to go by that.
      */
     public boolean hasWorkedWithout(long sentMillis, long deliveredMillis, long nowMillis) {
         return lastWork.size() == BLOCKS_TO_DRAIN
+                && !crowded
                 && !isStrained(nowMillis)
                 && lastWork.element() - sentMillis >= allowanceMillis() - 2 * timing.tickMillis()
                 && lastWork.element() > deliveredMillis;

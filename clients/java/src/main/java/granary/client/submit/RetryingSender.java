@@ -273,7 +273,9 @@ public final class RetryingSender implements Disperser.Owner {
     /** Late lanes cut in the same ticks. Their batches then share signatures, so that a block holds more of them. */
     @Override
     public int periodsBetweenCuts(long oldestWaitMillis) {
-        boolean waitsForOrdering = oldestWaitMillis >= timing.receiptDeadlineMillis() && !congested;
+        boolean waitsForOrdering = oldestWaitMillis >= timing.receiptDeadlineMillis()
+                && !congested
+                && !host.workers().isCrowded();
         return waitsForOrdering && !awaitsCopies() && processes() == 1 ? 2 : 1;
     }
 

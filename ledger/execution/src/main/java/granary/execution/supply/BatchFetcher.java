@@ -183,8 +183,9 @@ final class BatchFetcher implements EarlyFetcher.Owner {
     void reviewForwarders(boolean isBehind) {
         protectPieces(isBehind);
         List<NodeId> late = lateForwarders.holders();
-        forwarders.review(Set.copyOf(forwarded.fullHolders()), late);
-        if (2 * late.size() > epoch.piecesNeeded()) {
+        Set<NodeId> full = Set.copyOf(forwarded.fullHolders());
+        forwarders.review(full, late);
+        if (3 * (late.size() + full.size()) > epoch.piecesNeeded()) {
             withheld.onLinkFull();
         }
     }

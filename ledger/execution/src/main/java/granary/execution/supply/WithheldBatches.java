@@ -59,6 +59,7 @@ final class WithheldBatches {
         }
     }
 
+    /** So many forwarders are paused for want of room that this alone leaves batches short of pieces. */
     void onLinkFull() {
         heldOffUntilMillis = host.clock().steadyMillis() + ASK_ALL_MILLIS;
     }
