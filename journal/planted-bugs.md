@@ -4,7 +4,16 @@ A check that has never failed may be unable to. `scripts/plant-bugs` plants each
 copy of one source file, runs the test that should guard it, and runs storms from seed 1 until one fails. "No progress"
 means that something the storm waited for never came. Seeds shift with any change to a machine, so these are one day's.
 
-## The latest results, for 0.4.0
+## The latest results, for 0.5.0
+
+All 258 bugs were planted on `c368e5e9d` with `SEEDS=0`, so with no chaos run. 252 failed a named test, one no longer applied, and [five survived](replaced-tests.md#five-planted-bugs-that-their-tests-no-longer-caught).
+Those six are now caught. Thirteen were added for rules that had none: two for tickets, four for returns, two for `ready` and `verified`, one for an archiver's old transactions, two for reading the packs, and two for [B3150](bugs/B3150-holders-replaced-before-packing.md).
+On `1de86810d`, the 73 others that were new, or whose file or test had changed, were planted again. One more no longer applied, and is mended. So each of the 273 fails a named test.
+
+The control with no bug planted was not run to its end. CI runs the same tests, but does not notice a planted bug that no longer applies.
+These rules have no planted bug: that a holder's or an archiver's notice lapses, and that a holder reads a stripe back before it vouches.
+
+## The results for 0.4.0
 
 All 195 bugs were planted with `SEEDS=0`, so with no chaos run. None was stale, and all but five failed a named test. Those five were
 then given 200 chaos runs, and a test that catches each. No production code was changed for them, and no test was loosened.
