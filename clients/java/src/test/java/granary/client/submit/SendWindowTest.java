@@ -83,6 +83,19 @@ class SendWindowTest implements Clock {
         assertThat(waitingThousandths[7]).isZero();
     }
 
+    @Test
+    void aNarrowWindowRegainsItsReservationAfterASecondWithRoomInTheLane() {
+        found(Capacity.STANDARD_PER_SECOND);
+        SendWindow window = windows.getFirst();
+        window.narrow();
+        window.add((int) window.reserved() - 1);
+
+        nowMillis += 1000;
+        assertThat(window.isFull(false)).isTrue();
+        window.onRoomInLane(1000);
+        assertThat(window.isFull(false)).isFalse();
+    }
+
     @Override
     public long wallMillis() {
         return nowMillis;
