@@ -72,3 +72,14 @@ Each is one run at 40,000 a second with AVX-512, on 56f438b8 or b9702c06.
 | Odd orderers and holders sleep 2 ms before they look at their sockets, so that messages gather | Their event loops took 8% and 12% less than the even ones'. That is 0.6 cores, for up to 2 ms at each of some twenty steps. Reverted |
 | All data in memory, to see what the disk's 490 MB/s and syncs of 18 to 34 ms cost | The longest waits were 560 to 760 ms either way. The disk causes stalls, but not the usual wait |
 | Each orderer and holder is confined to four cores, from the middle of a run | No gain: medians of 357 to 368 ms before, and 360 to 390 after, at the same cost |
+
+## It is still needed
+
+Ticks have since become cheaper, so we tried `9430f6ef`, in which a crowded machine keeps the ordinary tick. This is one pair of bursts of 30 s, on one quiet machine with AVX2.
+
+| | Late in a million | Median; worst p99, s | Orderers' cores | Acknowledgements, MB/s |
+|---|---:|---|---:|---:|
+| With the half pace, `fc8872ed` | 34,623 | 0.84; 3.0 | 3.2 | 8.4 |
+| Without | 81,537 | 1.09; 5.3 | 3.8 | 14.4 |
+
+It was worse without, although a holder's sync took 7 ms in that run and 26 in the other. So the half pace stays. It now also [widens execution's queue](long-rounds.md).
