@@ -64,3 +64,54 @@ These gave the documented answers too:
 All five were then mended: the first two are [B2770](bugs/B2770-a-renewed-return-kept-its-old-proof.md) and [B2771](bugs/B2771-follow-waited-on-a-replaced-key.md). The last has no test, and its cause was only read.
 
 **Not tried:** systemd, containers, a real HSM, IBANs, netting, the tutorial, PostgreSQL over TLS, a change of the clocks, restoring a node from a backup or a machine's snapshot, closed volumes, an upgrade from version 2, and files of more than 20,000 rows.
+
+## A third day, on what the second left out
+
+A model that wrote none of the product used the archive of dae879ecd, unpacked outside any checkout, and its guides. The networks were 4/4/4, on five cores that other networks and builds shared
+(the machine's load was 130 to 270). Each step ran once, so the times say little. A small command took 3 to 8 s.
+
+**On a local network with volumes of 16 blocks.** The tutorial ran as printed up to its two programs, its netting included. Then:
+
+| Step | Answer | Seconds |
+|---|---|---:|
+| A bulk of 900 openings; one of 9,900 issues | All settled, and the holders add up to what was issued | 4.0; 5.8 |
+| The same bulk again; with one issue fewer | Settled, with nothing issued twice; `key-reused` | 0.6; 0.2 |
+| A bulk of 10,001; with one unknown account; beyond a token's ceiling; under a cancelled key | Each was rejected whole | 0.2 or less |
+| `clearing draft` of 20,000 rows among 900 accounts, with one debtor short | Exit 1, naming it and the right amount | 10.3 |
+| The same after a further hold, submitted while a creditor was frozen | Refused, naming that creditor | 4.9 |
+| Another draft, after the thaw | Settled. All 900 balances matched a separate sum, and no hold was left | 5.6 |
+| That file again; a second draft on the same holds | Settled, with nothing moved twice; `hold-spent` | 6.3; 8.5 |
+| A `pain.001` of 60,000 payments between IBANs | All settled, and the debtor paid exactly their sum | 33.3 |
+| `pay` of 99,900 rows in a ring; again | Every balance as before; nothing sent | 43.1; 12.1 |
+| A `camt.053` for two days across Chicago's change of the clocks | The period has both offsets. It had no entries | 7.5 |
+| `follow` over TLS with the wrong authority; with the right one | Exit 2; 331,990 entries, whose transfers and clearing net to zero | 8; 31 |
+| Three packs deleted from a stopped storage node | Rebuilt byte for byte. The audit passed | |
+
+**An upgrade from 0.4.0.** The release d21de96e founded a ledger by the ceremony. Four callers then sent bulks of ten through the bank's gateway, with a token of that release, while the following happened:
+
+1. The nodes moved to the archive, one seat of all three layers at a time, and then the gateway did.
+2. One charter activated version 3. Another named a governance key and an observer, as the changelog says.
+3. An orderer, a storage node and an executor were restored from backups. All became `verified` again.
+4. An orderer went back to a copy of its data and its vote mark, and was fenced.
+
+All 27,850 transfers settled, no caller got an error other than `retry: same`, and the payee's balance was exactly the sum of what was paid. A quarter of the keys were repeated at the end, and each gave its first answer.
+A run that 0.4.0 had paid was not paid again, its receipt verified, no node held evidence, and the audit passed.
+
+**The main job.** An archive has no `bench`, so a checkout's ran against the archive's nodes: 1,000 transfers a second for 60 s, with an executor killed after about 20 s and started again.
+All 59,682 were saved, the slowest in 760 ms, and the checker found no violation. In a fresh clone, the README's `demo`, `transfer` and `down` worked. Its `test` was not run.
+
+**The guides of 0.4.0, against this release.**
+
+| Guide | Result |
+|---|---|
+| The integrator's guide, and the tutorial's commands | They run as printed |
+| The tutorial's Java and TypeScript programs | Neither runs unchanged. Each pays after the changelog's step, which is one argument and its import |
+| The guide to members and observers | It runs as printed |
+
+**Found.** No money was lost or paid twice, and no answer was wrong.
+
+- A `pain.001` payment to an IBAN with wrong check digits stays `PDNG`, like one to any IBAN that the folder lacks. The guide now says so.
+- The gateway's guide did not show the body of a bulk of operations, and the tutorial did not say how to follow it from a release. Both now do.
+- Three leads of the second day were mended. `hold show` says when an issuer's freeze stops a hold, `gateway token create` refuses an observer's folder, and a route's error no longer names the other bank's `/v1/token`.
+
+**Not tried:** systemd, containers, a real HSM, entries on a day on which the clocks change, and a true snapshot of a virtual machine.

@@ -140,7 +140,7 @@ Half an hour of `scripts/fuzz machines` on `34b7ffae` found nothing in 11 millio
 - In the simulator at full size, false progress reports beside a flood of stripe requests made one wait 2.2 s while two executors returned. Either lie alone gave 0.7 s. The cause is unknown.
 - On a crowded machine executors still make 130,000 to 300,000 single requests for pieces in the drill's restarts, for batches that were not forwarded whole.
 - By reading: more than f executors could forge an entry whose return has a reference of 142 bytes, where `ReturnRules.linked` assumes at most 140.
-- `hold show` says `active` of a hold whose payer the issuer has frozen. `gateway token create` succeeds in a folder that has only a reading key. A route's error tells the payer's caller to ask `/v1/token`, which is the other bank's.
+- A `pain.001` payment to an IBAN with wrong check digits could be rejected at once. It stays pending until it is cancelled.
 - A gateway whose volume hangs on reads still holds up requests that carry a token. A firewall that shuts out only some members leaves a node `ready`.
 
 ## Left by the work on ticks, batches and liars
@@ -151,7 +151,6 @@ Half an hour of `scripts/fuzz machines` on `34b7ffae` found nothing in 11 millio
 - A wiped orderer counts answers to its start whose certificates it cannot verify. B2991 mended only the other case.
 - With AVX2 but no FMA, the signatures' warm-up runs for ten minutes in vain. `VectorSupport` could check `UseFMA`.
 - By reading: a heavy clearing can force a thin batch, and a liar could slow a shared lane that way.
-- `scripts/release` ends with only a warning if the training of the class cache fails.
 
 ## Left by the work on the rate and on pruning
 
