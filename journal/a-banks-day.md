@@ -106,7 +106,9 @@ All 59,682 were saved, the slowest in 760 ms, and the checker found no violation
 |---|---|
 | The integrator's guide, and the tutorial's commands | They run as printed |
 | The tutorial's Java and TypeScript programs | Neither runs unchanged. Each pays after the changelog's step, which is one argument and its import |
-| The guide to members and observers | It runs as printed |
+| The guides to members, to changing a network and to recovery | They run as printed |
+
+**The bugs of 0.4.0.** The 13 independent scripts that showed B2701 to B2710 now find the product right. That of B2704 has a Java client, and compiled only after the changelog's step.
 
 **Found.** No money was lost or paid twice, and no answer was wrong.
 
