@@ -211,3 +211,24 @@ Smaller trees cost a file with one payer about 0.25 signatures a row in place of
 12,000 recorded answers were played back to each build by turns. The one thread's time for a `transfer` fell from 787 and 801 µs to 656 and 693.
 Remembering the joins of Merkle paths, and avoiding `bigint` for counts and signatures, showed nothing by themselves in one noisy pair. The rest is the order of fields: in Node 20, `{ ...old, added }` takes 2.7 µs and
 `{ added, ...old }` 0.2. What is left is flat: HTTP, the collector, and handing three signatures to other threads. A young generation of 64 MB took another 18% in one run, but that is the application's option.
+
+### On 32 cores
+
+`scripts/measure-payers targets` ran once for each commit with AVX2, and not by turns. Every answer was right. The opening beside the marks and the changes to TypeScript came after these runs.
+
+| A second | `5a9e3cb1` | `30eecbee` | Target |
+|---|---:|---:|---:|
+| Singles: 2,048 callers; 4,096 | 8,325; 12,666 | 9,204; 14,254 | 15,000 |
+| In bulks of 100: 256 callers; 512 | 44,411; 60,688 | 43,230; 56,126 | 60,000 |
+| Reads: 16 callers; 256 | 7,964; 8,087 | 6,752; 43,008 | 20,000 |
+| Their p99 beside bulks | 132 ms | 107 ms | 100 ms |
+| Issues; trades; holds | 31,947; 20,977; 10,164 | 38,900; 25,728; 24,083 | half of transfers of their weight |
+| TypeScript's `transfer` | 1,137 | 1,002 | 2,000 |
+| `pay` of 1 row; 4,800; 240,000 | 1.77; 3.28; 13.93 s | 1.58; 2.40; 11.11 s | 5 s |
+| That file: checked; first lot paid; last | 5.4; 10.2; 13.2 s | 2.6; 6.2; 10.9 s | |
+
+The readers ask for 1,000 accounts by Zipf's law, so many share an account. Uniform reads among millions were not timed. **Sixteen readers got 15% less,** probably since a shared proof is checked on a worker and a single one was not.
+
+**The large file gained only in its check.** Marks and rows took 7.8 s before and 8.3 after, so the lighter rows showed no gain on this network. The guess had been that the send window was the limit.
+In the simulator, which charges no processor time, a lone member had 160,000 transfers saved in 750 ms, so no rule is. The client's one thread is the likeliest limit, and several clients are the next thing to try.
+Singles are limited by places: a caller may have 4,096, and each waits 274 ms.
