@@ -1753,3 +1753,9 @@ No limit, load or seed was changed. Each test gained a case, and keeps its old o
 | `late-block-never-notarized`, `old-block-gets-no-answer`, `parent-sent-only-once-notarized` | Their tests had moved to version 3, and there pass without those rules | They run under version 2 as well, which needs the rules |
 | `pruned-on-too-few-notices` | Beside five liars the honest holders could not read the packs back, and vouched for nothing | The test also runs with no liar |
 | `absence-without-the-window` | A new guard answers first for an id that lies wholly in the gap | `CatchUpTest.nodeThatHasAPartOfAnIdsWindowSignsNoAbsence` |
+
+## The longest possible queue
+
+`RestartsWithoutExecutionTest.leadersThatHaveCountedLessThanTheirVotersCannotFailTwoViewsInARow` buries a member's batches just below the longest possible queue, so that restarted leaders do not count them and voters refuse a block.
+[The wide windows](long-rounds.md) lengthened that queue by 32,768. The leaders then counted those batches, nothing was refused, and the test failed for want of its own fault.
+It now buries them as much deeper. Its seed, timing and assertions are the same.

@@ -78,7 +78,7 @@ class RestartsWithoutExecutionTest {
     @Test
     void leadersThatHaveCountedLessThanTheirVotersCannotFailTwoViewsInARow() {
         var light = new MemberId(1);
-        long longestQueue = 32_768
+        long longestQueue = 65_536
                 + cluster.world.genesis().capacity().reservations().stream()
                         .mapToLong(perSecond -> Math.min(16_384, 2L * perSecond))
                         .sum()
