@@ -621,6 +621,7 @@ Each file says how its bug showed, what caused it, how it was fixed, what that c
 | [B2991](B2991-ready-on-answers-that-did-not-verify.md) | An orderer was ready on answers that it could not verify | fixed |
 | [B3050](B3050-liars-could-split-the-manifests.md) | Liars could give honest holders different manifests | fixed |
 | [B3051](B3051-a-silent-holder-slowed-packing.md) | A silent holder made packing fall behind | fixed |
+| [B3120](B3120-abandoned-batches-fill-the-quota.md) | Batches that nobody waited for kept a member's own lane from ever saving again | fixed |
 | [B3150](B3150-holders-replaced-before-packing.md) | Holders could be replaced before their successors had any share of the pruned blocks | fixed |
 | [B3151](B3151-ready-before-the-floor-was-synced.md) | A node was ready a moment before its floor was synced | fixed |
 | [B3160](B3160-filing-fell-behind-on-a-crowded-machine.md) | Filing fell behind for good on a crowded machine | fixed |

@@ -60,6 +60,9 @@ public final class Parcel {
     /** Whether a copy in the member's own lane may still be ordered. */
     boolean inOwnLane;
 
+    /** When the last such copy was made. */
+    long copiedMillis = LedgerClock.NEVER;
+
     /** The ledger time from which the last copy, if it has ended, is replaced without waiting for a deadline. */
     long nextCopyLedgerMillis = Long.MAX_VALUE;
 

@@ -14,7 +14,9 @@ import granary.protocol.message.StorageMessage.PiecesWanted;
 import granary.protocol.port.Host;
 import granary.protocol.verify.Fault;
 import granary.protocol.verify.Verifier;
+import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.List;
 import java.util.function.BiConsumer;
 
@@ -118,6 +120,12 @@ public final class RetryingSender implements Disperser.Owner {
     /** When an honest executor will have shown its seal, since a quorum is asked about the first parcel that is late. */
     private long freshSealDueMillis = Long.MAX_VALUE;
 
+    /**
+     * When each batch was cut since the own lane last saved something, within a batch's lifetime. Such a batch may hold a place at the
+     * holders even if nobody waits for it any more.
+     */
+    private final Deque<Long> fruitlessCutMillis = new ArrayDeque<>();
+
     private boolean congested;
     private long newestWithEndedCopy;
     private boolean hasLeftShortcut;
@@ -166,6 +174,14 @@ public final class RetryingSender implements Disperser.Owner {
             shortcut.offerAsLastResort(parcel);
         } else {
             sendInOwnLane(parcel);
+        }
+    }
+
+    /** One of the parcel's transactions has run. If a disperser was handed it after its copy, that says nothing of the own lane. */
+    void saved(Parcel parcel) {
+        shortcut.saved(parcel, host.clock().steadyMillis());
+        if (parcel.inOwnLane && parcel.handedMillis <= parcel.copiedMillis) {
+            fruitlessCutMillis.clear();
         }
     }
 
@@ -224,6 +240,7 @@ public final class RetryingSender implements Disperser.Owner {
     private void sendInOwnLane(Parcel parcel) {
         if (!parcel.inOwnLane) {
             parcel.inOwnLane = true;
+            parcel.copiedMillis = host.clock().steadyMillis();
             host.monitor().count("client.in_own_lane", parcel.openCount());
             own.submit(new Copy(parcel));
         }
@@ -264,7 +281,10 @@ public final class RetryingSender implements Disperser.Owner {
      */
     @Override
     public int periodsToNextBatch(int underWay) {
-        int periods = share.periodsToNextBatch(awaitsCopies() ? 0 : underWay);
+        long nowMillis = host.clock().steadyMillis();
+        fruitlessCutMillis.removeIf(cutMillis -> nowMillis - cutMillis > timing.batchLifetimeMillis());
+        fruitlessCutMillis.add(nowMillis);
+        int periods = share.periodsToNextBatch(awaitsCopies() ? 0 : Math.max(underWay, fruitlessCutMillis.size()));
         return ledger.progress().isShortOfProcessors(host.clock().steadyMillis())
                 ? Math.max(periods, PERIODS_IF_CROWDED)
                 : periods;

@@ -147,7 +147,7 @@ public final class TransactionOutbox implements OpenOutcomeQueries<PendingTransa
     @Override
     public void saved(PendingTransaction pending, Answer.Saved answer, NodeId executor) {
         receiptWatcher.saved(pending.parcel, executor);
-        shortcut.saved(pending.parcel, clock.steadyMillis());
+        sender.saved(pending.parcel);
         releaseAll(pending, true).forEach(caller -> caller.answer().accept(answer));
     }
 
