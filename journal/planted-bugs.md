@@ -8,7 +8,7 @@ means that something the storm waited for never came. Seeds shift with any chang
 
 All 258 bugs were planted on `c368e5e9d` with `SEEDS=0`, so with no chaos run. 252 failed a named test, one no longer applied, and [five survived](replaced-tests.md#five-planted-bugs-that-their-tests-no-longer-caught).
 Those six are now caught. Thirteen were added for rules that had none: two for tickets, four for returns, two for `ready` and `verified`, one for an archiver's old transactions, two for reading the packs, and two for [B3150](bugs/B3150-holders-replaced-before-packing.md).
-On `1de86810d`, the 73 others that were new, or whose file or test had changed, were planted again. One more no longer applied, and is mended. So each of the 273 fails a named test.
+On `1de86810d`, the 73 others that were new, or whose file or test had changed, were planted again. One more no longer applied, and is mended. One that came later was planted on `7d555eddc`. So each of the 274 fails a named test.
 
 The control with no bug planted was not run to its end. CI runs the same tests, but does not notice a planted bug that no longer applies.
 These rules have no planted bug: that a holder's or an archiver's notice lapses, and that a holder reads a stripe back before it vouches.

@@ -1759,3 +1759,16 @@ No limit, load or seed was changed. Each test gained a case, and keeps its old o
 `RestartsWithoutExecutionTest.leadersThatHaveCountedLessThanTheirVotersCannotFailTwoViewsInARow` buries a member's batches just below the longest possible queue, so that restarted leaders do not count them and voters refuse a block.
 [The wide windows](long-rounds.md) lengthened that queue by 32,768. The leaders then counted those batches, nothing was refused, and the test failed for want of its own fault.
 It now buries them as much deeper. Its seed, timing and assertions are the same.
+
+## The last changes before 0.5.0
+
+A model that wrote none of them read every test and checker that lost or changed a line between `dae879ecd` and `7d555eddc`, apart from those in the two sections above, which it wrote. No limit, load or seed of a fault test changed, and `scripts/faults` is the same.
+
+| Test | Verdict |
+|---|---|
+| `HonestRoots`, `LateAnswerer` | The same. `Leaves` is now a `Reply`, so one case covers it, and it keeps its own delay |
+| `StarvedReadsTest` | Stricter. The same liars and limits also apply to reads that share a request |
+| `Stage` | The same unless a test asks for other clients' payments |
+| `CeremonyIT`, `InterbankIT`, `SeparationTest` | Stricter. The last follows a renamed package |
+| `AccountFinderTest`, `SendWindowTest`, `PaymentSecretTest` | They follow new interfaces, with the same assertions |
+| Five `*IT` of old releases, and eight simulated tests | Only the time that the scheduler expects changed, which is no limit. Those five also get two cores, and not four |
