@@ -66,6 +66,7 @@ public final class StorageReadiness {
     /** The gaps before this number are in its history: they are from before it last caught up with the chain. */
     private long historyEnd;
 
+    private long historyHeight;
     private long completeHeight;
     private boolean extendingHistory = true;
     private Completeness completeness = Completeness.INCOMPLETE;
@@ -111,7 +112,7 @@ public final class StorageReadiness {
         return completeness == Completeness.COMPLETE;
     }
 
-    /** The height that it had followed when it last became complete. It can have lost nothing above that. */
+    /** The height at which its history ended when it last became complete. It can have lost nothing above that. */
     public long completeHeight() {
         return completeHeight;
     }
@@ -156,6 +157,7 @@ public final class StorageReadiness {
         }
         if (extendingHistory) {
             historyEnd = missing.gaps().end();
+            historyHeight = pieceStore.followed().height();
         }
         extendingHistory = !isAtTip() || mayOweMore() || !hasFollowedToItsSeat();
         if (completeness == Completeness.INCOMPLETE
@@ -218,7 +220,7 @@ public final class StorageReadiness {
     private void complete() {
         wasLost |= lost;
         lost = false;
-        completeHeight = pieceStore.followed().height();
+        completeHeight = historyHeight;
         completeness = Completeness.SYNCING;
         disk.sync(new Writes().delete(StorageTable.LOSS.first()), () -> {
             if (completeness == Completeness.SYNCING) {
