@@ -18,12 +18,14 @@ Every node also logged its loop's stack whenever that had been busy for over 100
 
 | Change | Why it is safe |
 |---|---|
-| Beyond a block's weight and what it has lately had ordered, a member's lane gets in only at its reserved rate | One client never has more in flight, and the reservation always gets through |
+| Beyond a block's weight and what it has lately had ordered, a member's lane gets in only at its reserved rate, while other lanes send | One client never has more in flight, and the reservation always gets through |
 | A gap in a large certificate is queued with its own signatures, which are checked when it is fetched | No piece is waited for unchecked. A holder that is named as a signer still checks all at once |
 | A node's own events keep the loop for as long as they waited for it | They had one millisecond in each round, so a sync's end waited several rounds |
 | On a crowded machine, a silence is no proof that the ledger is idle | An idle block shows that within a second |
 | On a crowded machine a leader gets six times the voter's own slowest recent sync, up to 1.5 s | A voter whose own steps are that slow is outside the bound's premise already |
 | A leader prices nothing, and takes no step for an acknowledgement, until its block has left | No vote depends on either |
+
+At first the limit held even when no other lane sent. That slowed a lone member for nobody's good, and kept `HoardTest` from gathering its hoard. All timed runs had that first form, and other lanes that sent.
 
 ## What they gave
 

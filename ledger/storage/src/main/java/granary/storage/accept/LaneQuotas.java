@@ -139,13 +139,14 @@ public final class LaneQuotas {
     }
 
     /**
-     * A client never has more than a block's weight in flight, besides what this node may not yet know to be ordered. Anything more comes in only at the
+     * A client never has more than a block's weight in flight, besides what this node may not yet know to be ordered. While other lanes are sending, anything more comes in only at the
      * member's reserved rate, so that a flood cannot fill its quota at once. See journal/onset.md.
      */
     private boolean isBeyondWindow(BatchHeader header) {
         Quota quota = of(header.disperser());
         return header.disperser() instanceof MemberId
-                && quota.unorderedWeight >= Block.maxWeight(epoch.capacity()) + quota.recentWeight;
+                && quota.unorderedWeight >= Block.maxWeight(epoch.capacity()) + quota.recentWeight
+                && givesWay(header.disperser());
     }
 
     void charge(BatchKey key, BatchHeader header) {

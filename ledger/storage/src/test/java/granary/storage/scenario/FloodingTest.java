@@ -69,10 +69,13 @@ class FloodingTest {
     }
 
     @Test
-    void beyondASendWindowAMembersFullBatchesComeInOnlyAtItsReservedRate() {
+    void beyondASendWindowAMembersFullBatchesComeInOnlyAtItsReservedRateWhileOthersSend() {
         StorageLayer layer = withLongLifetime();
         BatchCode.Coded full = full(layer);
         Supplier<HandCut> batch = () -> HandCut.in(layer, FLOODER, full);
+        for (int tick = 0; tick < 50; tick++) {
+            layer.world.after(100L * tick, () -> layer.submitTransfer(1));
+        }
         int perSecond = layer.world.genesis().capacity().reservationOf(FLOODER.index());
         long inOneSecond = Math.ceilDiv(perSecond, batch.get().header().weight());
 
