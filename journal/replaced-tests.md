@@ -1744,6 +1744,13 @@ A model that wrote none of these read them on `dae879ecd`.
 - `CheckpointFilesTest.anExecutorThatCouldNotWriteOrRepairOneIsNotReadyUntilItHasIt` demanded that a restarted executor is never `ready` with a rotten checkpoint. It may be, until it has read that far. The test passed only because
   the restart came before the previous repair was recorded. It now lets that be recorded, and demands that the new damage is found within a second, before the node is `verified`. From then on it demands what it did.
 
+A second reader, a model that wrote neither, read `c860976c1` and tried both on `7d555eddc`.
+
+- **The first is right, and as strict about the promises.** It no longer demands that a reader happens to ask a liar, which nothing promises. With seeds 1 to 6 it passes, and in three of them, its own included, no liar had been caught before the pieces were kept back.
+  Keeping them back does not itself count as a catch: with no liar, two seeds counted none in 5 s.
+- **The second is right, and stricter about the damage.** It allows `ready` until the damage is found, as P73 does, and gives that a second. When `DamagedFiles.add` was made to ignore checkpoints, the old case passed and the new one failed.
+  Neither notices if `DamagedFiles.watch` forgets the list on disk, and nor does `ClosedHistoryTest.theLossOfEveryFileShowsInTheStatusAcrossARestartWithATimeToFinish`. Whether another test does is not known.
+
 ## Five planted bugs that their tests no longer caught
 
 No limit, load or seed was changed. Each test gained a case, and keeps its old one.
