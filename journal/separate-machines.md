@@ -181,3 +181,26 @@ Most of the late transfers were in the first attack, of stalling leaders and ele
 But only three blocks a second had batches, each filled its certificate with 55 to 80 of them, and 400 to 700 waited. **So on real links the limit is the certificate's room,** as [we had feared](leaders-and-backlogs.md#what-is-left).
 
 Two mistakes cost about 70 of this cluster's 133 core-hours. We first gave executors 16 GB, on which they rightly refused to start, and then waited ten minutes for a script that had failed.
+
+### The figures
+
+These are single merged runs of `7d555eddc`, on fresh machines of the usual sizes. Every transfer was answered, every check was made, and none found a violation. The attacks followed the drill on the same network.
+
+| Run | Result |
+|---|---|
+| The drill without `replace`, with 0.1% loss | **None of 2,782,394 was late.** The median was 417 ms, and the longest wait 1.55 s. The site's 15 holders and the wiped executor were not yet `ready` when the load ended |
+| The six attacks, with 0.1% loss | 123,106 late in a million, and a longest wait of 11.4 s |
+| 250,000 a second for 120 s | **176,000 a second were saved** while the load lasted, and the longest wait was 123 s. As before, 85% of the transfers went in own lanes |
+
+| Attack | Late | Longest wait, s |
+|---|---:|---:|
+| Ten orderers stall, eleven members flood, and four executors withhold results | 198,545 | 11.4 |
+| `searched-bare-quorum-and-flood` | 1,689 | 2.5 |
+| `searched-member-hoards` | 935 | 2.2 |
+| `withhold-and-dawdle` | 23 | 2.1 |
+| `forged-void-and-stall` | 18,301 | 4.2 |
+| `searched-void-and-hoard` | 0 | 1.8 |
+
+Four of the attacks now make few transfers late. **The first is worse than on `250bfbf3`:** its longest wait was 4.7 s there, 6.5 s in the trace, and 11.4 s now. Earlier commits had 9.3 and 16 s.
+Each was one run on other machines, and this one began while nodes were still repairing after the drill. So we cannot say whether the code made it worse. `forged-void-and-stall` was longer in both new runs too, against 2.9 s.
+The rate did not improve: the executors used under four of their eight cores, and clients still take a ledger that lags for a troubled one. The power cut was not repeated. This cluster cost about 140 core-hours.
