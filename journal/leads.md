@@ -155,10 +155,10 @@ Half an hour of `scripts/fuzz machines` on `34b7ffae` found nothing in 11 millio
 ## Left by the work on the rate and on pruning
 
 - Beyond what executors can run, clients copy their parcels and executors run both copies. On separate machines that turned an offer of 250,000 a second into 180,000 saved.
-- On real links `searched-void-and-hoard` made transfers wait 12.6 s, far longer than in the simulator. The cause is unknown.
+- On real links, stalling leaders beside flooding members [fill every certificate](separate-machines.md#the-trace), and transfers waited up to 11 s. That is the largest gap under attack.
 - Ten liars and one slow honest orderer stretch the deadline, and stalling leaders then use all of it.
 - After a stall, ragged batches cost about 1 kB each in a certificate. Holders could sign a list that the leader chooses, at about 230 bytes a batch.
 - A read of the present asks all 13 executors for their tips, and ignores the 1.7 kB of finalization that comes with each.
 - A trial cannot play `replace`.
 - The simulator sends no signature hints. Three simulated attacks [became worse](leaders-and-backlogs.md), for a cause that was not traced.
-- On one machine, views stand still for up to 1.5 s when liars begin and at a burst's step, with cores idle.
+- No test that we ran fails if `DamagedFiles.watch` forgets its list on disk. Only three were tried.
