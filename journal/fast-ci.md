@@ -57,7 +57,8 @@ Replaying the log's times in other orders gave 1,697 to 1,776 s, and 1,785 to 1,
 | `LostOldJournalIT` | 87 | 180 | 137 |
 | `AssetScaleCacheIT` | 39 | 148, with the making of the class cache | 83 |
 
-So they use about 55% of four cores. None makes a node fail or times anything, and they now get two. With the estimates, that should save one to two minutes.
+So they use about 55% of four cores. None makes a node fail or times anything, and they now get two. We guessed that this and the estimates would save one to two minutes.
+In the next run the seven held 2,952 core-seconds, and not 4,092, which is 36 s of the run. That run took 1,988 s in all, but other work shared the machine, and the unchanged parts took about 16% longer.
 `InterbankIT` and `SpoiledRepeatsIT` were tried too, and stopped after four minutes with under a quarter of their tests done. They keep four.
 
 Eighteen minutes would need all 70 on about two cores, and even then the work might not fit: at 55% it is 23,000 core-seconds, beside 11,000 for the other parts, of 34,560.
