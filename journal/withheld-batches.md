@@ -43,6 +43,33 @@ With three slow honest orderers and Zipf members, `searched-void-and-hoard` has 
 and own lanes that had slowed down cut in different ticks. A lane whose oldest batch has waited a deadline now cuts only in every fourth tick, the same for all.
 In one pair of runs late transfers fell from 35% to 22%, and the longest wait stayed at 3.7 s. Lanes that are late because seals lag keep their pace, since `FailOverTest` showed that a client behind a slow link lost by it. That trial also cut in every eighth tick after two deadlines, which was left out since it would lengthen the wait after an outage.
 
+## The kept attacks
+
+These are single runs of `scripts/attacks --keep-seats --seeds 6311 --seconds 6`. Only these 14 were played, and the two further seeds and the run of ten minutes were not. Each cell has the longest wait in ms, and the late transfers in a million.
+*Without* is the last column's code with this entry's changes taken out, so it has the other changes of the same hours, such as [those at a flood's onset](onset.md).
+
+| Attack | `dae879ecd` | Without | `1de86810d` |
+|---|---|---|---|
+| `withhold-and-dawdle` | 2,544; 22,280 | 3,454; 68,696 | 3,770; 103,120 |
+| `searched-bare-quorum-and-flood` | 2,658; 86,301 |  | 2,405; 32,563 |
+| `searched-void-and-hoard` |  |  | 2,212; 1,686 |
+| `searched-member-hoards` |  |  | 1,920; 0 |
+| `searched-hoard-and-stall` | 3,281; 126,705 | 4,376; 98,645 | 3,946; 302,760 |
+| `searched-flood-and-pause` |  |  | 1,936; 0 |
+| `forged-void-and-stall` |  |  | 1,528; 0 |
+| `flood-and-stall` |  |  | 1,848; 0 |
+| `slow-honest-orderers` |  |  | 1,635; 0 |
+| `searched-narrow-links` | 3,575; 365,022 | 5,672; 617,767 | 5,885; 945,936 |
+| `liars-in-every-layer` |  |  | 2,198; 3,730 |
+| `ten-leaders-in-a-row` |  |  | 860; 0 |
+| `stretched-deadline` |  |  | 2,120; 901 |
+| `searched-hoard-and-hide` |  |  | 2,042; 385 |
+
+**The target of no late transfer is missed in eight, and three of the four that were compared got worse.** In the two that were played without this entry's changes, most of the rise in the longest wait is there too, and we did not find which change brings it.
+But both also had about half as many late transfers again with this entry's changes as without. Taking out only the common ticks of late lanes did not help: it gave 4,139 and 5,630 ms.
+Any change reshuffles the leaders, so one seed cannot tell a loss from chance. The gain above is shown for the attack that was traced, and no general gain is shown.
+Without faults, one short pair of runs had a median of 340 ms before and 342 after, and a p99 of 625 and 696.
+
 ## What is left
 
 - **Leaders with a stale pool.** Junk makes about 85 kB of acknowledgements. An orderer that had [deferred them](deferred-acknowledgements.md) is sent those oldest first, on a link with a window of two packets, and liars make it need all forty honest holders.
