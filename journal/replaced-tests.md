@@ -1735,7 +1735,7 @@ A model that wrote none of these read them on `dae879ecd`.
 | `PackedHistory` | As strict where nothing is pruned. Without a proof file it takes the manifests, and demands the very piece that was dispersed. `PrunedHistory` fails if a proof file goes without a charter that prunes |
 | `TruthfulReadiness` | As strict above an orderer's floor. `PrunedHistory` rebuilds everything below it |
 | `ArchivedHistory` | Right: it counts a notice as it arrives, which is what an executor acts on. It counts the highest notice ever, so **nothing checks that an old notice lapses** |
-| `ChaosRunTest` | Stricter: seeds 1 to 120 include the old 60. The outcomes that it excepts are new, and another case demands them. **None of its fixed seeds pruned,** so only new seeds found [B3150](bugs/B3150-holders-replaced-before-packing.md). It now has four that do |
+| `ChaosRunTest` | Stricter: seeds 1 to 120 include the old 60. The outcomes that it excepts are new, and another case demands them. **None of its fixed seeds pruned,** so only new seeds found [B3150](bugs/B3150-holders-replaced-before-packing.md). It now has some that do |
 
 ## Two tests that passed by luck
 

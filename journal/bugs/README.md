@@ -625,6 +625,7 @@ Each file says how its bug showed, what caused it, how it was fixed, what that c
 | [B3150](B3150-holders-replaced-before-packing.md) | Holders could be replaced before their successors had any share of the pruned blocks | fixed |
 | [B3151](B3151-ready-before-the-floor-was-synced.md) | A node was ready a moment before its floor was synced | fixed |
 | [B3152](B3152-verified-waited-for-later-gaps.md) | On a crowded machine, `verified` waited for gaps that were not its history | fixed |
+| [B3153](B3153-a-newcomer-blamed-for-its-leaver.md) | A newcomer was blamed for its leaver's false shard | fixed |
 | [B3160](B3160-filing-fell-behind-on-a-crowded-machine.md) | Filing fell behind for good on a crowded machine | fixed |
 | [B3161](B3161-crowded-client-stays-with-a-liar.md) | A client on a crowded machine stays with a lying disperser | open |
 

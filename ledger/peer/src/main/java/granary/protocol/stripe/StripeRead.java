@@ -59,6 +59,7 @@ final class StripeRead<T> implements Request {
     private final StripeReader reader;
     private final Host host;
     private final long number;
+    private final long firstEpoch;
     private final long height;
     private final Hash digest;
     private final boolean blocksOnly;
@@ -81,6 +82,7 @@ final class StripeRead<T> implements Request {
         this.listener = listener;
         host = reader.host;
         number = host.random().nextLong();
+        firstEpoch = reader.epoch().number();
         open = reader.requester.open(this);
     }
 
@@ -256,10 +258,13 @@ final class StripeRead<T> implements Request {
         tryBest();
     }
 
-    /** Later reads ask the holders that have dissented last. */
+    /** Later reads ask the holders that have dissented last. A seat that may have changed hands meanwhile is not judged. */
     private void finish(Offer offer) {
         reader.reads.remove(number);
         open.finish();
+        if (reader.epoch().number() != firstEpoch) {
+            return;
+        }
         shards.forEach((sender, shard) -> {
             boolean agrees = offer.manifest.equals(shard.manifest());
             if (agrees && !offer.matches.getOrDefault(sender, true)) {

@@ -97,9 +97,9 @@ class ChaosRunTest {
         assertThat(summary.answers()).containsKey("entry:return");
     }
 
-    /** These prune, and found B3150, B3151 and B3152. */
+    /** These prune, and found B3150 to B3153. */
     @ParameterizedTest
-    @ValueSource(longs = {70_000_246, 70_000_521, 70_000_585, 70_000_627, 70_003_066})
+    @ValueSource(longs = {70_000_246, 70_000_521, 70_000_585, 70_000_627, 70_003_066, 70_005_705})
     void pruningLosesNothingInAStorm(long seed) {
         assertThat(new ChaosRun(seed, SizeDistribution.MIXED).run().failure()).isNull();
     }
