@@ -31,3 +31,21 @@ These doubts came to nothing, by reading:
 A throwaway storm then ran on `d646c3b9c`, with four or six holders, a wrongly coded batch, and at six a holder that vouched for everything to half of the nodes. It took four random steps: all holders wiped, rolled back, half restored or rotted in turn,
 with full disks and power cuts; all replaced, with each leaver deleted as it retired, and sometimes with pruning ended; or all orderers wiped in turn. At the end all executors were wiped, and replayed the ledger.
 All 141 seeds passed. On `dae879ecd`, 2 of 16 failed, as B3150 does. **It was not run at 60 holders, nor on real processes.**
+
+With [B3152](bugs/B3152-verified-waited-for-later-gaps.md)'s change, the first 36 passed again.
+
+## The counts
+
+**4,719 new seeds ran, of which 2,202 were on the frozen code. That misses the 5,000 that were wanted.** The machine was busy with other work. Each row is `./granary sim` at mixed sizes, with seeds from 70000001, unless it says otherwise.
+Sweeps that were stopped count only the runs that had ended.
+
+| Code | Seeds | Failures |
+|---|--:|---|
+| `dae879ecd` | 1,380 | Four of [B3150](bugs/B3150-holders-replaced-before-packing.md), and one of [B3151](bugs/B3151-ready-before-the-floor-was-synced.md) |
+| `dae879ecd` with those two fixes and a few other commits | 400 | None |
+| `d646c3b9c` | 377 | None |
+| `d646c3b9c`, only seeds that prune, at 4/4/4, from 71000000 | 183 | None |
+| `1de86810d` | 177 | None |
+| `7d555eddc` | 2,202 | One of [B3152](bugs/B3152-verified-waited-for-later-gaps.md), and one of [B3153](bugs/B3153-a-newcomer-blamed-for-its-leaver.md) |
+
+All seven failures were in ledgers that prune, and none was a wrong answer. No sweep ran after the last two fixes.

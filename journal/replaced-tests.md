@@ -1779,3 +1779,5 @@ A model that wrote none of them read every test and checker that lost or changed
 | `CeremonyIT`, `InterbankIT`, `SeparationTest` | Stricter. The last follows a renamed package |
 | `AccountFinderTest`, `SendWindowTest`, `PaymentSecretTest` | They follow new interfaces, with the same assertions |
 | Five `*IT` of old releases, and eight simulated tests | Only the time that the scheduler expects changed, which is no limit. Those five also get two cores, and not four |
+
+`RestartsWithoutExecutionTest`'s later change, from 32,768 to 65,536, is as strict too. That is the widest window in `UnexecutedWeight.maxWeight`, and the test still demands that voters refuse the batch.
