@@ -284,7 +284,7 @@ These are milliseconds of CPU a second in one process. The first column is the b
 That run of 4/4/4 carried about 140,000 a second for 18 s, and then fell behind. It saved 132,000 a second in all, with a worst p99 of 15.5 s, and 15% of the machine idle. The slowest syncs took up to 500 ms.
 An earlier one, on `10a02084` with 1,392 CPU seconds withheld, saved 91,000. **The target of 220,000 is missed,** and we had no machine with AVX-512 and made no run among 20 million accounts.
 
-## Now: `250bfbf3` against `d21de96e`
+## `250bfbf3` against `d21de96e`
 
 These ran in this order on one machine with only AVX2, after the standard warm-up. No run had a violation or an unanswered transfer.
 Time ran out before the third run of `d21de96e` under the liars, and before its drill and burst. So **only two pairs ran by turns, and the host spoilt one.**
@@ -309,12 +309,106 @@ At 100 a second, one pair ran on another machine, after a warm-up of 20 s. `ed60
 
 Two results are worse than earlier commits' in the section above: the burst, and the liars, against 26,311 on `2367b4a3`. Those were single runs on other machines, and the burst there was shorter. We do not know whether the code is the cause.
 
-## What stands in the way
+### What stood in the way of `250bfbf3`
 
-All four targets are still missed.
+All four targets were still missed.
 
 - **Views stop at a change of load.** When the liars begin, and at the burst's step, an orderer's view stood still for 0.5 to 1.5 s while execution kept up. Nearly all late transfers of the quiet runs that we followed by the second were in those few seconds. We did not find what the views wait for.
 - **The drill's bursts have most of its late transfers,** in `slow` and `site`. The ledger saved only 23,000 to 27,000 a second in the first 16 s. Member 0's median rose to 18 s, and the others' to 3.
 - **The restarts leave no slack.** The median is 1 to 1.5 s, with about four blocks a second, so a little noise makes many late. Compiling and starting still take nearly 8 cores.
 - **Flooders make executors fetch.** On `191d9b86` they made 62,000 bulk requests in 40 s, and holders sent 69 MB/s for them. Holders' loops take twice the cores that they take in the burst.
 - **A busy host still undoes the gain,** though members now stay with the dispersers.
+
+## Onsets and bursts
+
+All of these ran once, on 32 AMD EPYC cores with only AVX2. No run had a violation or an unanswered transfer. Rows with the same letter ran on one machine.
+
+| | Code | Run | Withheld, CPU s | Late in a million | Median; longest, s | In own lanes |
+|---|---|---|---:|---:|---|---:|
+| A | `dae879ec` | `slow` and `site` | 56 | 674,757 | 3.5; 20 | 14% |
+| A | `2367b4a3` | Six liars | 14 | 16,784 | 0.54; 2.6 | 0% |
+| A | `dae879ec` | Six liars | 10 | 120,967 | 0.56; 4.9 | 3% |
+| B | `c368e5e9` without `42a44096` | Six liars | 128 | 186,613 | 0.64; 5.5 | 1% |
+| B | `c368e5e9` without `5116fc60` | Six liars | 6 | 6,621 | 0.46; 2.5 | 0% |
+| B | `c368e5e9`, with Shenandoah for the clients | 34,000 a second for 120 s | 3 | 0 | 0.35; 1.6 | 0% |
+| C | A draft of the wide windows | `slow` and `site` | 68 | 721,332 | 3.7; 17 | 13% |
+| C | `5a9e3cb1`, with Shenandoah for the clients | Six liars | 36 | 224,637 | 0.56; 6.6 | 9% |
+| D | A draft of the fixes for a flood's onset | Six liars | 21 | 2,513 | 0.44; 2.4 | 0% |
+| D | The same, with orderers' loops at nice 0 | Six liars | 36 | 9,806 | 0.51; 2.7 | 1% |
+| E | `fc8872ed`, which has both | Six liars | 247 | 137,731 | 0.74; 6.9 | 5% |
+| E | `e02f701e`, with more counters | `restart`, `slow` and `site` | 75 | 251,128 | 1.5; 21 | 5% |
+| E | `fc8872ed` | The burst, for 30 s | 96 | 266,546 | 1.0; 9.3 | 0% |
+| F | `fc8872ed` | The burst, for 30 s | 9 | 34,623 | 0.84; 3.1 | 2% |
+| F | The same without [the half pace](half-pace.md) | The burst, for 30 s | 3 | 81,537 | 1.1; 5.8 | 0% |
+
+- **The idle cost had not risen.** On machine A, `6271d901` took 9.6 cores and `dae879ec` 9.5. The 13.9 was the host's doing.
+- **The liars probably had got worse, with `5116fc60`.** Since `2367b4a3`, three runs without it had 7,000 to 26,000 late in a million, and five with it 53,000 to 225,000, the worst two with a busy host or another collector. Only one run isolates it, and we found no mechanism. It stays, and the fixes for the onset were not timed without it.
+- **Shenandoah's generational mode ends the pauses of the benchmark's process,** which are 40 to 430 ms with G1. None was over 30 ms. But the process took 3.9 cores instead of 2.9, and 9 GB instead of 5.4, or 31 GB without a soft limit. It was not kept, and ZGC was not tried.
+- **Short slices of the scheduler change nothing.** An orderer's loop runs a tenth of the time in the drill, and is queued for half. So we gave loops slices of 100 or 500 µs, which let them run sooner without a larger share.
+  In windows of 10 s by turns at 34,000 a second, every policy gave 5 blocks a second and a median of 0.32 to 0.38 s, after the first window. The half pace set that rate, so the trial says little about a worse crowd.
+- **The nodes' collectors were a wrong guess** for the stalls of a second or two in the middle of the liars' runs. Those are spikes of work, in which the idle share falls from 30% to 9%. A holder's collections take 26 ms on average, and 2% of its time.
+
+## Now: `7d555edd` against `d21de96e`
+
+These ran in this order on one machine with only AVX2, after the standard warm-up and with the probe on. The burst was held for 30 s. No run had a violation or an unanswered transfer.
+
+| Code | Run | Withheld, CPU s | Late in a million | Over 5 s | Median; worst p99; longest, s | In own lanes |
+|---|---|---:|---:|---:|---|---:|
+| New | The whole drill | 64 | 197,880 | 138,044 | 1.23; 19.2; 19.4 | 5% |
+| Old | Six liars | 1 | 353,323 | 68,790 | 1.50; 11.7; 11.9 | 87% |
+| New | Six liars | 1 | 1,045 | 0 | 0.40; 2.18; 2.28 | 0% |
+| New | The burst | 2 | 0 | 0 | 0.33; 0.925; 0.99 | 0% |
+| Old | The burst | 0 | 364,209 | 228,907 | 1.63; 20.3; 20.4 | 72% |
+| Old | Six liars | 1 | 274,703 | 21,061 | 1.29; 6.9; 7.0 | 87% |
+| New | Six liars | 1 | 26,426 | 0 | 0.43; 3.00; 3.08 | 1% |
+| New | The burst | 1 | 0 | 0 | 0.37; 0.975; 1.04 | 0% |
+| Old | The burst | 1 | 627,606 | 348,835 | 2.50; 23.4; 23.6 | 74% |
+| Old | Six liars | 1 | 309,894 | 44,938 | 1.39; 8.1; 8.2 | 87% |
+| New | Six liars | 1 | 893 | 0 | 0.42; 2.19; 2.29 | 0% |
+| New | The burst | 1 | 0 | 0 | 0.35; 1.084; 1.20 | 0% |
+| Old | The burst | 1 | 690,953 | 362,143 | 2.95; 22.6; 22.9 | 75% |
+
+| The drill's part | `restart` | `slow` | `site` | `wipe` | `replace` |
+|---|---:|---:|---:|---:|---:|
+| Late | 114,014 | 224,157 | 383,188 | 0 | 9,854 |
+| Longest, s | 4.5 | 18.9 | 17.2 | 1.5 | 2.5 |
+
+The old code's drill was not repeated. Before the step, at 15,000 a second, the new code's median was between 0.1 and 0.2 s. Its orderers received 3.9 to 4.8 MB/s of acknowledgements over the burst's run, and the old code's 30.
+
+The rest ran by turns on another machine, with `e2a26cae` as the new code. Between it and `7d555edd` lie changes to clients' lanes, holders' quotas and executors' fetching.
+
+| | Old | New |
+|---|---|---|
+| Cores at 100 a second, after a warm-up of 20 s | 16.3; 16.1; 16.0 | 9.3; 9.1; 9.0 |
+| Its median, ms | 158; 148; 153 | 108; 105; 105 |
+| Withheld, CPU s | 54; 7; 3 | 7; 7; 1 |
+| Against `ed05e28`, at 5,000 a second on 4/4/4: median, ms | 122; 125; 122 | 98; 96; 96 |
+| Its worst p99, ms | 211; 215; 210 | 158; 158; 157 |
+| Its nodes' cores | 4.2; 4.3; 4.3 | 2.6; 2.4; 2.4 |
+| One pair of the ways in: reads a second; their p99 beside bulks, ms | 8,073; 277 | 48,740; 273 |
+| Those bulks, a second | 24,885 | 32,506 |
+| `pay` of 1 row; 4,800; 240,000, s | 1.46; 3.23; 17.22 | 1.43; 2.44; 8.98 |
+
+That pair was `scripts/measure-payers reads commands --capacity 300000 --rows 240000 --warmup 12 --seconds 5`, so its ledger was cold.
+
+## How far each layer is from its roofline
+
+The floor of a tick was measured with a JVM that has only the necessary messages, signatures and syncs. The executor's floors are estimates.
+
+| | `d21de96e` | Now | Floor | Times the floor |
+|---|---:|---:|---:|---:|
+| An orderer's tick at 100 a second, ms of CPU | 21.6 | 10.3 | 2.1 | 4.9 |
+| A holder's | 8.7 | 4.5 | 1.4 | 3.2 |
+| An executor's, a third of it still compiling | 32 | 25 | 4 | 6.3 |
+| An executor's CPU for a transfer in the burst's run, with its ticks, µs | 36 | 26, with AVX2 | 9, with AVX-512 | 2.9 |
+
+## What stands in the way
+
+The drill, the liars and the idle cores miss their targets. The burst met its 1 s in two runs of three, but was held for 30 s and not for five minutes.
+
+- **The drill's bursts have 83% of its late transfers.** The ledger saves 25,000 to 31,000 a second in their first 24 s, while restarted holders still catch up. Member 0's median rises to 17 s, and the others' to 3.4. The wide windows did not end that, though they do in the simulator.
+- **Loops wait for processors while 15% of the machine is idle.** We suspect that work comes in waves, since all the nodes of a layer get each batch or block at once. No priority or slice has helped.
+- **The restarts leave no slack.** Their median is 1.1 to 1.6 s. Compiling and starting take 4 cores over the whole drill.
+- **The liars' onset still takes about 2 s,** and has nearly all of their late transfers.
+- **An idle ledger still makes ten blocks a second.** That costs three cores in each layer.
+- **A busy host still undoes much of the gain.**
