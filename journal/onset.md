@@ -44,6 +44,18 @@ These are single runs on a machine that others shared, each with the changes of 
 **The first three changes showed no gain by themselves,** although the whole certificates left the holders' stacks. Once the members had gone to their own lanes, those took all that was freed.
 We did not run the clients' change and the deadline apart. A step from 8,000 to 24,000 a second, with all six changes, had a worst p99 of 893 ms and no failed view. [The figures of a quiet machine](where-the-time-goes.md) are elsewhere.
 
+## What they cost
+
+Three [simulated attacks](withheld-batches.md#the-kept-attacks) were one to two seconds longer after these changes, on seed 6311. We played two of them on each commit. The first five changes moved neither by more than 60 ms.
+The rise came with the last, and in `withhold-and-dawdle` with its smallest part: that a leader who has proposed takes no step for an acknowledgement. So we played that attack on two more seeds.
+
+| Longest wait, ms; late in a million | Seed 6311 | 6312 | 6313 |
+|---|---|---|---|
+| The leader takes that step | 2,601; 30,725 | 2,652; 52,618 | 2,320; 5,674 |
+| It does not (kept) | 3,489; 70,756 | 2,383; 28,046 | 2,500; 13,350 |
+
+One seed is better and two are worse. We know no way in which the step could help, so we take this for the scatter of a changed schedule. **Three seeds do not prove that.**
+
 ## Options that were not built
 
 | Option | Verdict |

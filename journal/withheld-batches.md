@@ -65,7 +65,7 @@ These are single runs of `scripts/attacks --keep-seats --seeds 6311 --seconds 6`
 | `stretched-deadline` |  |  | 2,120; 901 |
 | `searched-hoard-and-hide` |  |  | 2,042; 385 |
 
-**The target of no late transfer is missed in eight, and three of the four that were compared got worse.** Without this entry's changes, most or all of the rise in their longest waits is there too, and we did not find which change brings it.
+**The target of no late transfer is missed in eight, and three of the four that were compared got worse.** Without this entry's changes, most or all of the rise in their longest waits is there too, and it came with [one change to leaders](onset.md#what-they-cost).
 But with this entry's changes the three had 1.5, 1.5 and 3 times as many late transfers as without. Taking out only the common ticks of late lanes did not help: `withhold-and-dawdle` then had 4,139 ms, and `searched-narrow-links` 5,630.
 Any change reshuffles the leaders, so one seed cannot tell a loss from chance. The gain above is shown for the attack that was traced, and no general gain is shown.
 Without faults, one short pair of runs had a median of 340 ms before and 342 after, and a p99 of 625 and 696.
