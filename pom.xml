@@ -5,7 +5,7 @@
 
   <groupId>org.granary</groupId>
   <artifactId>granary</artifactId>
-  <version>0.5.0-SNAPSHOT</version>
+  <version>0.6.0-SNAPSHOT</version>
   <packaging>pom</packaging>
 
   <name>Granary Ledger</name>

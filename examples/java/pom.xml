@@ -26,7 +26,7 @@
     <dependency>
       <groupId>org.granary</groupId>
       <artifactId>client</artifactId>
-      <version>0.5.0</version>
+      <version>0.6.0</version>
     </dependency>
   </dependencies>
 

@@ -6,7 +6,7 @@
   <parent>
     <groupId>org.granary</groupId>
     <artifactId>granary</artifactId>
-    <version>0.5.0-SNAPSHOT</version>
+    <version>0.6.0-SNAPSHOT</version>
     <relativePath>../../pom.xml</relativePath>
   </parent>
 
