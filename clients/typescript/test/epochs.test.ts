@@ -310,7 +310,7 @@ describe('a client', () => {
     const answer = await client.outcome(keyIn(paid));
 
     assert.ok(answer.status === 'unknown' && answer.cause instanceof ReleaseTooOldError);
-    assert.match(answer.cause.message, /epoch 1 runs version 4/);
+    assert.match(answer.cause.message, /epoch 1 runs version 5/);
     await assert.rejects(client.book(0), ReleaseTooOldError);
     const [[file = ''] = []] = rowsOf('docs/vectors/epoch-files.csv');
     const short = JSON.stringify(JSON.parse(atob(file)), (name, value) => (name === 'handovers' ? undefined : value));

@@ -68,7 +68,7 @@ def to_the_next(checkout: Path, out: Path, recorder: Any, dice: Random) -> None:
 
     with closing(Local(checkout, out, recorder, MIXED)) as local:
         subprocess.run([checkout / "scripts/upgrade/next-release", out / "next"], check=True, capture_output=True)
-        upgrade_in_turn(local, dice, Upgrade(checkout, out / "next/bin", 4, pay_thirteen, "settled", "refused:bad-amount"))
+        upgrade_in_turn(local, dice, Upgrade(checkout, out / "next/bin", 5, pay_thirteen, "settled", "refused:bad-amount"))
 
 
 def upgrade_in_turn(local: Local, dice: Random, upgrade: Upgrade) -> None:

@@ -37,7 +37,7 @@ export type StatementKind = keyof typeof STATEMENT_KINDS;
 
 /** Epoch 0 signs with this number, whichever version it runs. */
 export const FIRST_PROTOCOL_VERSION = 2;
-export const NEWEST_PROTOCOL_VERSION = 3;
+export const NEWEST_PROTOCOL_VERSION = 4;
 
 /** Stands where a charter has no key. */
 const NO_KEY = ZERO_HASH;

@@ -262,7 +262,7 @@ class EpochVectorsTest {
                 "next-version",
                 "1",
                 "",
-                enact(VERIFIER, GENESIS.terms().withVersion(4)).handover().orElseThrow());
+                enact(VERIFIER, GENESIS.terms().withVersion(5)).handover().orElseThrow());
         add("over-two-thirds", "2", "three-members", handover(epoch, opening(epoch, signedByFirst(3, epoch, charter))));
     }
 

@@ -88,12 +88,12 @@ class UnreadableDataIT {
             String genesis = Files.readString(network.genesisFile());
             Files.writeString(
                     network.genesisFile(),
-                    genesis.replaceFirst("\"protocol_version\" *: *3", "\"charters\": [], \"protocol_version\": 4"));
+                    genesis.replaceFirst("\"protocol_version\" *: *4", "\"charters\": [], \"protocol_version\": 5"));
 
             assertThat(runUntilItStops("node", "run", "--config=" + network.configFile(NodeId.storage(0))))
-                    .contains("version 4 of the protocol");
+                    .contains("version 5 of the protocol");
             assertThat(runUntilItStops("gateway", "run", "--dir", dir.toString()))
-                    .contains("version 4 of the protocol");
+                    .contains("version 5 of the protocol");
         }
     }
 

@@ -6393,7 +6393,7 @@ var STATEMENT_KINDS = {
   list: 25
 };
 var FIRST_PROTOCOL_VERSION = 2;
-var NEWEST_PROTOCOL_VERSION = 3;
+var NEWEST_PROTOCOL_VERSION = 4;
 var NO_KEY = ZERO_HASH;
 var Heading = struct({ kind: u8, version: u8, charter: hash, epoch: count });
 var RecordLimits = struct({ accounts: i32, holds: i32 });

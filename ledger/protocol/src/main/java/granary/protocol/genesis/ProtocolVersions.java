@@ -13,7 +13,10 @@ public final class ProtocolVersions {
     /** The version that release 0.5 brought. */
     public static final int THIRD = 3;
 
-    private static final int NEWEST = 3;
+    /** The version that release 0.6 brought. */
+    public static final int FOURTH = 4;
+
+    private static final int NEWEST = 4;
 
     private ProtocolVersions() {}
 

@@ -25,6 +25,7 @@ import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.Member;
 import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.ProtocolVersions;
 import granary.protocol.genesis.Seat;
 import granary.protocol.genesis.Terms;
 import granary.protocol.genesis.Timing;
@@ -102,15 +103,15 @@ class AmendmentsTest {
                 .startsWith("bad-members: a member is dropped");
         assertThat(refusal(TERMS.withMember(5, last.withGovernanceKey(PublicKey.NONE))))
                 .isEqualTo("bad-members: ordering:5 belongs to no member");
-        assertThat(refusal(TERMS.withVersion(5))).startsWith("bad-version");
-        assertThat(refusal(REPLACED.withVersion(4))).startsWith("bad-version");
+        assertThat(refusal(TERMS.withVersion(ProtocolVersions.newest() + 2))).startsWith("bad-version");
+        assertThat(refusal(REPLACED.withVersion(ProtocolVersions.newest() + 1))).startsWith("bad-version");
         assertThat(refusal(TERMS.withSeat(NodeId.storage(0), Seat.VACANT))).startsWith("bad-parameters");
     }
 
     @Test
     void aNodeTakesAnAmendmentToTheNextVersionThoughItLacksThat() {
-        assertThat(refusal(TERMS.withVersion(4))).isEmpty();
-        assertThat(refusal(TERMS.withVersion(2))).startsWith("bad-version");
+        assertThat(refusal(TERMS.withVersion(ProtocolVersions.newest() + 1))).isEmpty();
+        assertThat(refusal(TERMS.withVersion(ProtocolVersions.newest() - 1))).startsWith("bad-version");
     }
 
     @Test

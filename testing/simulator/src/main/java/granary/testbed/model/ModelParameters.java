@@ -19,7 +19,7 @@ public record ModelParameters(
     /** Takes the founders of a new ledger, which runs the newest version. */
     public ModelParameters(
             List<PublicKey> founderKeys, List<RecordLimits> limits, long idSkewMillis, long idWindowMillis) {
-        this(ProtocolVersions.THIRD, founderKeys.size(), founderKeys, limits, idSkewMillis, idWindowMillis);
+        this(ProtocolVersions.newest(), founderKeys.size(), founderKeys, limits, idSkewMillis, idWindowMillis);
     }
 
     public static ModelParameters of(Epoch epoch) {

@@ -12,6 +12,7 @@ import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.Member;
 import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.ProtocolVersions;
 import granary.protocol.genesis.Pruning;
 import granary.protocol.genesis.Seat;
 import granary.protocol.genesis.Signable;
@@ -50,6 +51,10 @@ public final class TestGenesis {
     public static final int MEMBERS = 5;
     public static final int ACCOUNTS = 50;
     public static final long OPENING_BALANCE = 1_000_000;
+
+    /** The version is part of the network's hash, which shuffles the leaders. A scenario keeps its story, and asks for a later one. */
+    private static final int DEFAULT_VERSION = ProtocolVersions.THIRD;
+
     private static final long CREATED_MILLIS = 1_800_000_000_000L;
 
     private final SignatureScheme scheme;
@@ -113,7 +118,8 @@ public final class TestGenesis {
         List<Committee> committees = Stream.of(Layer.values())
                 .map(layer -> committee(layer, size.of(layer)))
                 .toList();
-        var genesis = new Genesis("simulated", CREATED_MILLIS, timing, capacity, members, committees, accounts.pin());
+        var genesis = new Genesis("simulated", CREATED_MILLIS, timing, capacity, members, committees, accounts.pin())
+                .atVersion(DEFAULT_VERSION);
         verifier = new Verifier(genesis, scheme, code.apply(genesis));
     }
 

@@ -19,6 +19,7 @@ import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Outsider;
 import granary.protocol.genesis.Peer;
+import granary.protocol.genesis.ProtocolVersions;
 import granary.protocol.genesis.Signable;
 import granary.protocol.message.DirectoryContents;
 import granary.protocol.message.MembershipMessage.DirectoryPage;
@@ -96,7 +97,7 @@ final class EpochRig {
     static final NodeFactory RECORDER = (_, host, _) -> new Recorder(host);
 
     EpochRig(long seed) {
-        world = new SimWorld(seed, new NetworkSize(4, 4, 4));
+        world = new SimWorld(seed, new TestGenesis(new NetworkSize(4, 4, 4)).atVersion(ProtocolVersions.newest()));
         world.genesis().nodes().forEach(node -> world.start(node, RECORDER));
         world.runFor(500);
     }

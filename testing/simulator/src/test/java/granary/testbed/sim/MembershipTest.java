@@ -182,19 +182,19 @@ class MembershipTest {
 
     @Test
     void nodesThatLackAVersionPassItsAmendmentOnWithoutBlameAndAreAwaited() {
-        SimAmendment upgrade = rig.replacing(List.of()).change(terms -> terms.withVersion(4));
+        SimAmendment upgrade = rig.replacing(List.of()).change(terms -> terms.withVersion(5));
         stayer.replaceDirectory(stayer.roster().directory().with(upgrade.signed()));
         stayer.start();
         world.runFor(5000);
 
         assertThat(rig.enactable()).isEmpty();
         assertThat(world.nodes()).allSatisfy(node -> {
-            assertThat(node.membership().obstacle()).isEqualTo("its release lacks version 4 of the protocol");
+            assertThat(node.membership().obstacle()).isEqualTo("its release lacks version 5 of the protocol");
             assertThat(node.membership().awaited()).hasSize(12);
             assertThat(node.monitor().blames()).isEmpty();
         });
         rig.enact(rig.replacing(List.of(SEAT)));
-        assertThat(stayer.epoch().version()).isEqualTo(3);
+        assertThat(stayer.epoch().version()).isEqualTo(4);
     }
 
     @Test
@@ -206,7 +206,7 @@ class MembershipTest {
 
         rig.announce(
                 rig.handover(rig.replacing(List.of())
-                        .change(terms -> terms.withVersion(4))
+                        .change(terms -> terms.withVersion(5))
                         .signed()),
                 SEAT);
         world.runUntil(() -> !stayer.isUp() && !client.isUp());

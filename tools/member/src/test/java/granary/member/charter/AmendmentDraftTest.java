@@ -109,12 +109,12 @@ class AmendmentDraftTest {
     @Test
     void nobodySignsForAVersionThatItsReleaseLacks() {
         AmendmentDraft draft =
-                draft(TermsChange.of(new TreeMap<>(), OptionalInt.empty(), MemberChange.NONE, OptionalInt.of(4)));
+                draft(TermsChange.of(new TreeMap<>(), OptionalInt.empty(), MemberChange.NONE, OptionalInt.of(5)));
 
         assertThat(draft.summary().changes())
                 .singleElement()
                 .asString()
-                .startsWith("The protocol goes from version 3 to version 4.");
+                .startsWith("The protocol goes from version 4 to version 5.");
         assertThat(draft.refusal(DEADLINE_MILLIS))
                 .map(AmendmentRefusal::reason)
                 .contains(AmendmentRefusal.Reason.UNSUPPORTED);

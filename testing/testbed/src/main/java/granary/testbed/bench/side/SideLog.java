@@ -47,6 +47,7 @@ public final class SideLog implements AutoCloseable {
                 .objectNode()
                 .put("start_time_ms", startMillis)
                 .put("founders", charter.founders())
+                .put("protocol_version", charter.version())
                 .put("id_skew_ms", charter.idSkewMillis())
                 .put("followed_members", followedMembers);
         var keys = setting.putArray("member_keys");

@@ -82,9 +82,9 @@ public final class SideRecord {
                 .valueStream()
                 .map(key -> PublicKey.read(new LayoutReader(HexFormat.of().parseHex(key.asString()))))
                 .toList();
-        // Only outcomes are compared, which are the same in every version.
+        // Records of release 0.5 name no version. Only outcomes are compared, which versions 2 and 3 share.
         charter = new ModelParameters(
-                ProtocolVersions.THIRD,
+                json.path("protocol_version").asInt(ProtocolVersions.THIRD),
                 json.required("founders").asInt(),
                 keys,
                 json.required("limits")

@@ -4,7 +4,6 @@ import granary.protocol.genesis.Capacity;
 import granary.protocol.genesis.Committee;
 import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.NodeId;
-import granary.protocol.genesis.ProtocolVersions;
 import granary.protocol.genesis.Pruning;
 import granary.protocol.genesis.RecordLimits;
 import granary.protocol.genesis.Role;
@@ -31,13 +30,15 @@ final class ChaosAmendments {
     private final ChaosContext chaos;
     private final SimWorld world;
     private final boolean prunes;
+    private final int version;
     private final RandomGenerator random;
     private final List<SimNode> leavers = new ArrayList<>();
     private @Nullable SimAmendment pending;
     private int due;
     private final Optional<ChaosMembers> members;
 
-    ChaosAmendments(ChaosContext chaos, RandomGenerator random, boolean changesMembers, boolean prunes) {
+    ChaosAmendments(ChaosContext chaos, RandomGenerator random, boolean changesMembers, boolean prunes, int version) {
+        this.version = version;
         this.prunes = prunes;
         members = changesMembers ? Optional.of(new ChaosMembers(chaos, random)) : Optional.empty();
         this.chaos = chaos;
@@ -114,7 +115,7 @@ final class ChaosAmendments {
         boolean shrinks = kind == 1 && resized.size() % 3 != 1;
         seats.removeIf(seat -> shrinks && seat.equals(resized.nodes().getLast()));
         SimAmendment draft = chaos.ledger().replacing(seats);
-        draft.change(terms -> terms.withVersion(ProtocolVersions.newest()));
+        draft.change(terms -> terms.withVersion(version));
         if (shrinks) {
             draft.shrink(resized.layer(), resized.size() - 1);
         }

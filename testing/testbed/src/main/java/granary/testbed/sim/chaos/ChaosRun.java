@@ -67,11 +67,14 @@ public final class ChaosRun {
     /** From this seed on, members also use tickets and return payments. The earlier seeds tell the stories that they always did. */
     static final long FIRST_SEED_WITH_RETURNS = 30_000;
 
-    /** From this seed on, one in ten starts with version 2 of the protocol, and its first amendment activates version 3. */
+    /** From this seed on, one in ten starts a version of the protocol lower, and its first amendment activates the next. */
     static final long FIRST_SEED_WITH_ACTIVATIONS = 40_000;
 
     /** From this seed on, half of the runs with short volumes prune, and are old enough for that when their storm begins. */
     static final long FIRST_SEED_WITH_PRUNING = 50_000_000;
+
+    /** From this seed on, ledgers run version 4. The earlier seeds keep version 3, and with it their stories. */
+    static final long FIRST_SEED_WITH_THE_FOURTH_VERSION = 100_000_000;
 
     /** The last takes a snapshot at the least excuse. */
     private static final List<ExecutionTuning> TUNINGS = List.of(
@@ -136,7 +139,7 @@ public final class ChaosRun {
         workload = new Workload(ledger);
         chaos = new ChaosContext(ledger, workload, business.lies());
         if (business == WorkloadKind.EVERYTHING) {
-            chaos.budget().spendNothingBefore(ProtocolVersions.newest());
+            chaos.budget().spendNothingBefore(lastVersion(seed));
         }
         claiming = business == WorkloadKind.EVERYTHING
                 ? Optional.of(new ClaimWorkload(ledger, workload))
@@ -152,14 +155,22 @@ public final class ChaosRun {
         hasCrowds = business == WorkloadKind.EVERYTHING && seed >= FIRST_SEED_WITH_CROWDS && seed % 7 < 3;
         amending = business == WorkloadKind.EVERYTHING && seed >= FIRST_SEED_WITH_AMENDMENTS && seed % 2 == 1
                 ? Optional.of(new ChaosAmendments(
-                        chaos, random.split(), seed >= FIRST_SEED_WITH_NEW_MEMBERS, prunes(world.genesis(), seed)))
+                        chaos,
+                        random.split(),
+                        seed >= FIRST_SEED_WITH_NEW_MEMBERS,
+                        prunes(world.genesis(), seed),
+                        lastVersion(seed)))
                 : Optional.empty();
     }
 
     /** The seeds that were kept with less than everything were found under version 2. */
     private static int firstVersion(long seed, WorkloadKind business) {
         boolean activates = seed >= FIRST_SEED_WITH_ACTIVATIONS && seed % 10 == 1;
-        return business != WorkloadKind.EVERYTHING || activates ? ProtocolVersions.FIRST : ProtocolVersions.newest();
+        return business != WorkloadKind.EVERYTHING ? ProtocolVersions.FIRST : lastVersion(seed) - (activates ? 1 : 0);
+    }
+
+    private static int lastVersion(long seed) {
+        return seed >= FIRST_SEED_WITH_THE_FOURTH_VERSION ? ProtocolVersions.FOURTH : ProtocolVersions.THIRD;
     }
 
     /** For adding an observer, or wrapping nodes, before the run. */

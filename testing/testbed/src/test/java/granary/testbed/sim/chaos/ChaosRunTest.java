@@ -97,6 +97,19 @@ class ChaosRunTest {
         assertThat(summary.answers()).containsKey("entry:return");
     }
 
+    /** The first and the last begin with version 3, and activate version 4 in the storm. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5, 11})
+    void theFourthVersionKeepsEveryPromise(long offset) {
+        var run = new ChaosRun(ChaosRun.FIRST_SEED_WITH_THE_FOURTH_VERSION + offset, SizeDistribution.SMALL);
+
+        RunReport report = run.run();
+
+        assertThat(report.failure()).as(report::describe).isNull();
+        assertThat(run.world().genesis().version()).isEqualTo(offset % 10 == 1 ? 3 : 4);
+        assertThat(run.world().epoch().version()).isEqualTo(4);
+    }
+
     /** These prune, and found B3150 to B3153. */
     @ParameterizedTest
     @ValueSource(longs = {70_000_246, 70_000_521, 70_000_585, 70_000_627, 70_003_066, 70_005_705})
