@@ -31,16 +31,18 @@ import java.util.stream.Stream;
  * and the rest from the executors and from storage. This class is thread-safe.
  */
 public final class Receipts {
-    /** That is 56 MB at the most, and about 10 MB of plain transfers. */
-    private static final int KEPT = 4096;
+    /** An answer has a seal and two Merkle paths, so these take about 20 MB. */
+    private static final int ANSWERS_KEPT = 4096;
+    /** That is about 20,000 plain transfers. */
+    private static final int TRANSACTION_BYTES_KEPT = 16 << 20;
 
     private static final int BLOCKS_AT_ONCE = 8;
 
     private final GranaryClient client;
     private final TransactionArchive archive;
     private final int member;
-    private final LruCache<TransactionKey, Answer> answers = new LruCache<>(KEPT);
-    private final LruCache<TransactionKey, Transaction> transactions = new LruCache<>(KEPT);
+    private final LruCache<TransactionKey, Answer> answers = new LruCache<>(ANSWERS_KEPT);
+    private final TransactionCache transactions = new TransactionCache(TRANSACTION_BYTES_KEPT);
 
     /** Requests for one block take turns, so that the later ones find what the first has fetched. */
     private final List<Lock> turns =
@@ -63,15 +65,12 @@ public final class Receipts {
         for (KeyOutcome outcome : outcomes) {
             if (outcome instanceof KeyOutcome.Ran ran && ran.own().isPresent()) {
                 TransactionKey key = ran.transaction();
-                proven.put(
-                        key,
-                        new Proven(
-                                answers.keep(key, ran.own().get().answer()),
-                                Optional.of(
-                                        transactions.keep(key, ran.own().get().transaction()))));
+                Transaction own = ran.own().get().transaction();
+                transactions.keep(own);
+                proven.put(key, new Proven(answers.keep(key, ran.own().get().answer()), Optional.of(own)));
             } else if (outcome instanceof KeyOutcome.Unknown(Optional<Transaction> attempt)) {
                 // Its retry will want it, and storage is two round trips away.
-                attempt.ifPresent(sent -> transactions.keep(sent.key(), sent));
+                attempt.ifPresent(transactions::keep);
             } else {
                 outcome.key().ifPresent(key -> asked.put(key, ask(key, timeLeft.get())));
             }
@@ -133,7 +132,7 @@ public final class Receipts {
             Set<TransactionKey> wanted = lacking(keys, found);
             if (!wanted.isEmpty()) {
                 Map<TransactionKey, Transaction> fetched = archive.fetch(height, wanted, timeLeft, this::keepIfOurs);
-                fetched.forEach(transactions::keep);
+                fetched.values().forEach(transactions::keep);
                 found.putAll(fetched);
             }
         } finally {
@@ -156,7 +155,7 @@ public final class Receipts {
     private void keepIfOurs(Transaction transaction) {
         Claim claim = transaction.body().claim();
         if (claim != null && claim.member() == member && claim.log() == KeyLog.REQUESTS) {
-            transactions.keep(transaction.key(), transaction);
+            transactions.keep(transaction);
         }
     }
 }

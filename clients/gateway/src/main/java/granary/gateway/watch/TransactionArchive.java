@@ -68,7 +68,8 @@ public final class TransactionArchive {
                     .orElseThrow(() -> new TimeoutException("too few storage nodes supplied a piece of a batch"))) {
                 others.accept(transaction);
                 if (wanted.contains(transaction.key())) {
-                    found.putIfAbsent(transaction.key(), transaction);
+                    // One request may want a transaction from each of 10,000 batches, and must not keep those alive.
+                    found.computeIfAbsent(transaction.key(), _ -> Transaction.parse(transaction.bytes()));
                 }
             }
             if (found.size() == wanted.size()) {
