@@ -22,7 +22,7 @@ final class PieceAdmission {
     /** The piece is here already, or its batch is ordered or has expired. If it is missing, repair will rebuild it. */
     record Needless() implements Decision {}
 
-    /** The lane is over its quota, or this node is too far behind the chain. The disperser may offer the piece again. */
+    /** The lane is over its quota, the disk is behind, or this node is too far behind the chain. The disperser may offer the piece again. */
     record Defer() implements Decision {}
 
     record Reject(Fault fault) implements Decision {}
@@ -30,11 +30,13 @@ final class PieceAdmission {
     private final NodeIdentity identity;
     private final PieceStore pieceStore;
     private final LaneQuotas quotas;
+    private final UnsyncedPieces unsynced;
 
-    PieceAdmission(NodeIdentity identity, PieceStore pieceStore, LaneQuotas quotas) {
+    PieceAdmission(NodeIdentity identity, PieceStore pieceStore, LaneQuotas quotas, UnsyncedPieces unsynced) {
         this.identity = identity;
         this.pieceStore = pieceStore;
         this.quotas = quotas;
+        this.unsynced = unsynced;
     }
 
     /** Decides from the header alone. A header counts only if it comes over its own disperser's link. */
@@ -53,7 +55,7 @@ final class PieceAdmission {
             return new Needless();
         }
         boolean tooFarAhead = header.cutMillis() > pieceStore.horizonMillis();
-        return tooFarAhead || !quotas.admits(header) ? new Defer() : new Accept();
+        return tooFarAhead || !quotas.admits(header) || !unsynced.admits(header) ? new Defer() : new Accept();
     }
 
     Decision decide(Peer sender, BatchKey key, Store store) {

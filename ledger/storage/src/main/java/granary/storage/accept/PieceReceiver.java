@@ -42,12 +42,13 @@ public final class PieceReceiver {
     /** A node whose last block is this old defers pieces for its own lag, and not for a flood. It will most likely need them. */
     private static final long BEHIND_MILLIS = 3000;
 
-    private record Arrival(Peer sender, BatchKey key, Store store, boolean forwarded) {}
+    private record Arrival(Peer sender, BatchKey key, Store store, boolean forwarded, Runnable release) {}
 
     private final NodeIdentity identity;
     private final Host host;
     private final PieceAdmission admission;
     private final LaneQuotas quotas;
+    private final UnsyncedPieces unsynced;
     private final PieceStore pieceStore;
     private final PieceCache cache;
     private final PieceBacklog missed;
@@ -76,7 +77,8 @@ public final class PieceReceiver {
         this.cache = cache;
         this.missed = missed;
         this.acknowledger = acknowledger;
-        admission = new PieceAdmission(identity, pieceStore, quotas);
+        unsynced = new UnsyncedPieces(identity.epoch());
+        admission = new PieceAdmission(identity, pieceStore, quotas, unsynced);
         pieceStore.beforeFollowing(this::keepIfOrdered);
     }
 
@@ -134,7 +136,8 @@ public final class PieceReceiver {
         }
         quotas.charge(key, header);
         waitingBytes += store.piece().data().length();
-        arrivals.add(new Arrival(sender, key, store, forwarder.admits(header.disperser())));
+        Runnable release = unsynced.charge(header, store.piece().data().length());
+        arrivals.add(new Arrival(sender, key, store, forwarder.admits(header.disperser()), release));
         long tick = TickPhase.ACKNOWLEDGE.tickAt(host.clock().wallMillis(), tickMillis);
         // At half pace a full batch waits for the tick, and the rest of its lane's transactions follow it.
         boolean moreFollows = atHalfPace && header.weight() > BatchHeader.MAX_WEIGHT * 15 / 16;
@@ -159,13 +162,17 @@ public final class PieceReceiver {
     }
 
     private void onTick() {
+        List<Runnable> releases = arrivals.stream().map(Arrival::release).toList();
         List<Arrival> signed = takeTrulySigned();
         List<Store> stores = signed.stream().map(Arrival::store).toList();
+        // The write has its own copy of the pieces, so the callback keeps only their headers.
+        List<SignedHeader> headers = stores.stream().map(Store::signedHeader).toList();
         long startedMillis = host.clock().steadyMillis();
         pieceStore.put(stores, () -> {
-            host.monitor().count("pieces_kept", stores.size());
+            releases.forEach(Runnable::run);
+            host.monitor().count("pieces_kept", headers.size());
             host.monitor().time("piece_sync", host.clock().steadyMillis() - startedMillis);
-            acknowledger.onDurable(stores.stream().map(Store::signedHeader).toList());
+            acknowledger.onDurable(headers);
         });
         stores.forEach(store -> cache.put(StoredPiece.of(store)));
         forwarder.forward(

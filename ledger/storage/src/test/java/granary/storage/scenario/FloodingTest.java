@@ -54,6 +54,35 @@ class FloodingTest {
         assertThat(HandCut.in(layer, new MemberId(1)).isSignedBy(layer.node(1))).isTrue();
     }
 
+    /** B3262. The flooders keep within their quotas, which come to 80 MiB here. */
+    @Test
+    void whileTheDiskPausesOnlySoManyBytesWaitForItAndAQuietLaneStillGetsIn() {
+        StorageLayer layer = withLongLifetime();
+        BatchCode.Coded full = full(layer);
+        SimNode holder = layer.node(1);
+        var flood = new ArrayList<HandCut>();
+        List<Principal> flooders = List.of(layer.ranked(0), new MemberId(0), new MemberId(1), new MemberId(2), FLOODER);
+        holder.disk().pauseFor(3000);
+
+        for (int round = 0; round < PLACES; round++) {
+            for (Principal lane : flooders) {
+                flood.add(HandCut.in(layer, lane, full));
+                flood.getLast().sendTo(List.of(holder));
+            }
+            layer.world.runFor(STEP_MILLIS);
+        }
+        HandCut quiet = HandCut.in(layer, new MemberId(3), full);
+        quiet.sendTo(List.of(holder));
+        layer.world.runFor(4000);
+
+        int pieceBytes = quiet.pieceOf(holder).data().length();
+        assertThat(signed(flood, holder) * pieceBytes).isBetween(32L << 20, 33L << 20);
+        assertThat(quiet.wasSignedBy(holder)).isTrue();
+        assertThat(flood.getLast().isSignedBy(holder))
+                .as("a deferred piece that comes again")
+                .isTrue();
+    }
+
     @Test
     void aLaneThatNeverOrdersItsBatchesFillsItsQuotaAndNotTheDisk() {
         StorageLayer layer = withLongLifetime();

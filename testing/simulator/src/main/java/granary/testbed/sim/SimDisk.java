@@ -118,6 +118,11 @@ public final class SimDisk {
         full = true;
     }
 
+    /** No write that is issued from now on ends within this time. */
+    public void pauseFor(long millis) {
+        busyUntilMicros = Math.max(busyUntilMicros, world.scheduler().nowMicros() + 1000 * millis);
+    }
+
     public void makeRoom() {
         full = false;
         node.onDiskWorking();

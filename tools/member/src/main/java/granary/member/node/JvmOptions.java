@@ -88,7 +88,6 @@ public final class JvmOptions {
      */
     private static final List<String> FRUGAL_COMPILER_FLAGS = List.of(
             "-XX:+UnlockDiagnosticVMOptions",
-            "-XX:-DisplayVMOutput",
             // Otherwise a method that the cache's training run met and did not compile waits a hundred times as long.
             "-XX:Tier0ProfileDelayFactor=1",
             // Lower thresholds compile what only a start needs, and higher ones leave the rarer steps interpreted.
