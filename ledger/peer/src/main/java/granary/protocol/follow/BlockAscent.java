@@ -15,6 +15,7 @@ import granary.protocol.verify.Verifier;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 
 /**
@@ -27,8 +28,9 @@ final class BlockAscent {
     private final Supplier<BlockHeader> head;
     private final Supplier<Optional<ChainMessage.Tip>> tip;
     private final Consumer<Verified<ChainSegment>> next;
+    private final LongConsumer walked;
     private Verifier verifier;
-    private FinalAnchors anchors = new FinalAnchors();
+    private FinalAnchors anchors;
     private HostScope checks;
     private boolean busy;
 
@@ -37,12 +39,15 @@ final class BlockAscent {
             Host host,
             Supplier<BlockHeader> head,
             Supplier<Optional<ChainMessage.Tip>> tip,
-            Consumer<Verified<ChainSegment>> next) {
+            Consumer<Verified<ChainSegment>> next,
+            LongConsumer walked) {
         this.verifier = verifier;
         this.host = host;
         this.head = head;
         this.tip = tip;
         this.next = next;
+        this.walked = walked;
+        anchors = new FinalAnchors(walked);
         descent = new BlockDescent(verifier, host, 0);
         checks = new HostScope(host);
     }
@@ -51,7 +56,7 @@ final class BlockAscent {
     void enter(Verifier later) {
         verifier = later;
         descent.enter(later.epoch());
-        anchors = new FinalAnchors();
+        anchors = new FinalAnchors(walked);
         stop();
     }
 
@@ -77,6 +82,10 @@ final class BlockAscent {
             descent.fetch(
                     BlockDescent.Anchor.parentOf(above), after.height() + 1, blocks -> onBlocks(after, top, blocks));
         });
+    }
+
+    boolean isBusy() {
+        return busy;
     }
 
     /** The anchors stay. */

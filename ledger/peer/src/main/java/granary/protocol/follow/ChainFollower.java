@@ -15,6 +15,7 @@ import granary.protocol.verify.Verifier;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -87,6 +88,7 @@ public final class ChainFollower {
     private @Nullable Runnable replaced;
 
     private @Nullable Consumer<ChainSegment> forked;
+    private LongConsumer walked = _ -> {};
     private boolean started;
     private boolean held;
     private boolean resting;
@@ -160,8 +162,16 @@ public final class ChainFollower {
      * this returns, and reports new links to it.
      */
     public BlockDescent readPacks(Verifier verifier) {
-        pruned = new BlockAscent(verifier, host, this::head, tipQuery::proven, this::deliverFromPacks);
+        pruned = new BlockAscent(verifier, host, this::head, tipQuery::proven, this::deliverFromPacks, this::onWalked);
         return pruned.descent();
+    }
+
+    /**
+     * Tells the caller of each height to which a walk has come down. Blocks without a finalization of their own are proven by hashes from
+     * above, so the follower may work for a long time before it delivers the next one.
+     */
+    public void whileWalking(LongConsumer reached) {
+        walked = reached;
     }
 
     /** While the caller is far behind, the sources are asked {@linkplain BlockRequestPacer one at a time}. */
@@ -288,8 +298,15 @@ public final class ChainFollower {
         checker.onHeadMoved();
     }
 
+    private void onWalked(long height) {
+        walked.accept(height);
+    }
+
     private void deliver(NodeId orderer, Verified<ChainSegment> verified) {
+        boolean readsPacks = pruned != null && pruned.isBusy();
         moveTo(verified.value().last());
+        // An orderer that has kept pruned blocks could otherwise end each read of the packs with a single block.
+        isInPacks = readsPacks && isTooShort(verified.value());
         boolean stale = isStale();
         // Nothing that ends in a bridge is echoed or sealed, so a source that always adds one is as bad as a silent
         // one.
@@ -309,6 +326,7 @@ public final class ChainFollower {
             silence.rest(pace.restMillis, () -> ask(silenceMillis));
         }
         next.accept(verified);
+        goOnInPacks();
     }
 
     /**
@@ -402,6 +420,11 @@ public final class ChainFollower {
         @Override
         public void extended(NodeId sender, Verified<ChainSegment> segment) {
             deliver(sender, segment);
+        }
+
+        @Override
+        public void walkedDownTo(long height) {
+            onWalked(height);
         }
 
         @Override

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.LongConsumer;
 
 /**
  * Holds a bounded number of headers that are known to be final, between the next block that a reader wants and a distant
@@ -26,8 +27,18 @@ public final class FinalAnchors {
     private static final int SPACING = 16;
 
     private final NavigableMap<Long, BlockHeader> byHeight = new TreeMap<>();
+    private final LongConsumer lowered;
     private long wantedHeight;
     private int restarts;
+
+    public FinalAnchors() {
+        this(_ -> {});
+    }
+
+    /** @param lowered is told the height of each new lowest anchor */
+    FinalAnchors(LongConsumer lowered) {
+        this.lowered = lowered;
+    }
 
     /** Sets the lowest block that the reader wants, and forgets the anchors below it. */
     public void want(long height) {
@@ -93,6 +104,7 @@ public final class FinalAnchors {
             byHeight.pollFirstEntry();
         }
         byHeight.put(header.height(), header);
+        lowered.accept(header.height());
     }
 
     private boolean isWorthKeeping(long height) {

@@ -43,6 +43,8 @@ final class SegmentChecker {
 
         void extended(NodeId sender, Verified<ChainSegment> segment);
 
+        void walkedDownTo(long height);
+
         void replaced();
 
         void forked(NodeId sender, ChainSegment rival);
@@ -54,7 +56,7 @@ final class SegmentChecker {
     private final BlockSources sources;
     private final Listener listener;
     private final UncheckedSegments unchecked = new UncheckedSegments();
-    private final FinalAnchors anchors = new FinalAnchors();
+    private final FinalAnchors anchors;
     private final HeaderWalk walk;
     private Verifier verifier;
 
@@ -70,6 +72,7 @@ final class SegmentChecker {
         this.host = host;
         this.sources = sources;
         this.listener = listener;
+        anchors = new FinalAnchors(listener::walkedDownTo);
         walk = new HeaderWalk(verifier, host, anchors, pageMillis, sources.inStrides(), walked);
     }
 

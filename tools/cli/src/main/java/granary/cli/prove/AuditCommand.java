@@ -28,6 +28,7 @@ import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -44,14 +45,13 @@ public final class AuditCommand extends BaseCommand implements Callable<Integer>
     @Option(
             names = "--timeout",
             paramLabel = "SECONDS",
-            description = "The longest wait for a seal or a block (default: 30).")
+            description = "The longest wait for a seal, or without progress (default: 30).")
     double timeoutSeconds = 30;
 
     @Mixin
     AuditCheckpoints checkpoints = new AuditCheckpoints();
 
     private final long startedNanos = System.nanoTime();
-    private long reportedNanos = startedNanos;
 
     @Override
     public Integer call() throws InterruptedException {
@@ -97,7 +97,7 @@ public final class AuditCommand extends BaseCommand implements Callable<Integer>
                 return refuse("the executors prove OTHER payment keys than the checkpoint has");
             }
             Audit.Report report =
-                    audit.run(end.stream().mapToLong(Attestation::height).findFirst(), this::progress);
+                    audit.run(end.stream().mapToLong(Attestation::height).findFirst(), new ProgressLines());
             if (audit.mayHaveReplayedFalseBlocks(end)) {
                 String problem =
                         "the audit began in an epoch that has ended, and replayed other blocks than the executors signed for. Run it again";
@@ -140,10 +140,24 @@ public final class AuditCommand extends BaseCommand implements Callable<Integer>
         }
     }
 
-    private void progress(long height, long transactions) {
-        if (System.nanoTime() - reportedNanos >= PROGRESS_EVERY_NANOS) {
-            reportedNanos = System.nanoTime();
-            common.progress("  at height %,d, after %,d transactions".formatted(height, transactions));
+    private final class ProgressLines implements Audit.Progress {
+        private long reportedNanos = startedNanos;
+
+        @Override
+        public void reached(long height, long transactions) {
+            report(() -> "  at height %,d, after %,d transactions".formatted(height, transactions));
+        }
+
+        @Override
+        public void walkedDownTo(long height) {
+            report(() -> "  proving older blocks by their hashes, down to height %,d so far".formatted(height));
+        }
+
+        private void report(Supplier<String> line) {
+            if (System.nanoTime() - reportedNanos >= PROGRESS_EVERY_NANOS) {
+                reportedNanos = System.nanoTime();
+                common.progress(line.get());
+            }
         }
     }
 

@@ -47,6 +47,9 @@ public final class Audit implements AutoCloseable {
 
     public interface Progress {
         void reached(long height, long transactions);
+
+        /** The next block has no proof yet, and the walk that will prove it has come down to this height. */
+        default void walkedDownTo(long height) {}
     }
 
     private final BlockingQueue<Replayed> replayed = new LinkedBlockingQueue<>();
@@ -62,7 +65,7 @@ public final class Audit implements AutoCloseable {
     private long voidBatches;
     private long results;
 
-    /** Starts fetching at once. The timeout applies to each block or batch, and not to the whole audit. */
+    /** Starts fetching at once. The timeout applies to each step of progress, and not to the whole audit. */
     public Audit(ClientRuntime runtime, Signer clientKey, NodeQueries nodes, AuditStart start, Duration timeout) {
         Verifier verifier = nodes.verifier();
         ProtocolVersions.require(verifier.epoch());
@@ -119,8 +122,10 @@ public final class Audit implements AutoCloseable {
                 progress.reached(last.height(), results);
                 deadlineNanos = System.nanoTime() + timeout.toNanos();
             } else if (System.nanoTime() - deadlineNanos > 0
-                    && ask(AuditReplay::millisSinceABatchCame) >= timeout.toMillis()) {
+                    && ask(AuditReplay::millisSinceProgress) >= timeout.toMillis()) {
                 throw new TimeoutException("waited " + timeout.toSeconds() + " s for " + ask(AuditReplay::waitingFor));
+            } else {
+                ask(AuditReplay::walkHeight).ifPresent(progress::walkedDownTo);
             }
         }
     }

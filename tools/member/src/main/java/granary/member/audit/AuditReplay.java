@@ -25,6 +25,7 @@ import granary.protocol.message.StorageMessage;
 import granary.protocol.port.Host;
 import granary.protocol.port.Machine;
 import granary.protocol.state.Attestation;
+import granary.protocol.stripe.StripeReader;
 import granary.protocol.verify.Verified;
 import granary.protocol.verify.Verifier;
 import java.util.ArrayDeque;
@@ -83,7 +84,8 @@ public final class AuditReplay implements Machine {
     private int batchesAhead;
     private long bytesAhead;
     private long lastWantedHeight;
-    private long fetchedMillis;
+    private long progressMillis;
+    private long walkHeight;
     private boolean running;
 
     /** Takes over a ledger, and goes on from its head. */
@@ -105,6 +107,10 @@ public final class AuditReplay implements Machine {
         this.replayed = replayed;
         chain = new ChainFollower(
                 verifier, host, ChainFollower.Pace.PATIENT, ledger.head().header(), this::follow);
+        chain.whileWalking(height -> {
+            walkHeight = height;
+            progressMillis = host.clock().steadyMillis();
+        });
         prunedBlocks = chain.readPacks(verifier);
         pieces = PieceFetcher.patient(verifier, host);
         pieces.readPacks(fetching::get);
@@ -120,21 +126,33 @@ public final class AuditReplay implements Machine {
         return chain.hasReachedTip() ? OptionalLong.of(chain.head().height()) : OptionalLong.empty();
     }
 
-    /** On a slow link a block's pieces may come after those of later ones. Only so many are asked for ahead. */
-    public long millisSinceABatchCame() {
-        return host.clock().steadyMillis() - fetchedMillis;
+    /** Returns the height to which the proof of the next blocks has come down, while the replay waits for it. */
+    public OptionalLong walkHeight() {
+        return blocks.isEmpty() && walkHeight > chain.head().height() + 1
+                ? OptionalLong.of(walkHeight)
+                : OptionalLong.empty();
+    }
+
+    /**
+     * Returns the time since a batch came, or a walk down to the next block took a step. On a slow link a block's pieces may come after
+     * those of later ones. Only so many are asked for ahead.
+     */
+    public long millisSinceProgress() {
+        return host.clock().steadyMillis() - progressMillis;
     }
 
     /** Says what the replay waits for, for the error message of an audit that has stalled. */
     public String waitingFor() {
+        boolean prunes = StripeReader.prunableAfterMillis(verifier.epoch()).isPresent();
         return blocks.isEmpty()
                 ? "block " + (chain.head().height() + 1) + " from the ordering layer"
+                        + (prunes ? " or the storage layer" : "")
                 : "the batches of block " + blocks.getFirst().header().height() + " from the storage layer";
     }
 
     @Override
     public void start() {
-        fetchedMillis = host.clock().steadyMillis();
+        progressMillis = host.clock().steadyMillis();
         chain.start();
     }
 
@@ -234,7 +252,7 @@ public final class AuditReplay implements Machine {
     }
 
     private void decode(Slot slot, List<Verified<Piece>> fetched) {
-        fetchedMillis = host.clock().steadyMillis();
+        progressMillis = host.clock().steadyMillis();
         Verifier known = verifier;
         host.workers().run(() -> check(known, slot.batch.header(), fetched), transactions -> {
             slot.transactions = transactions;

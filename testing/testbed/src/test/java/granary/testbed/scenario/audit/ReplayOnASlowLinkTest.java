@@ -58,7 +58,7 @@ class ReplayOnASlowLinkTest {
         world.allowWaitsOf(400_000);
         var longestQuietMillis = new AtomicLong();
         world.runUntil(() -> {
-            longestQuietMillis.accumulateAndGet(auditor.machine().millisSinceABatchCame(), Math::max);
+            longestQuietMillis.accumulateAndGet(auditor.machine().millisSinceProgress(), Math::max);
             return replayed.size() == seal.height();
         });
 
