@@ -1,12 +1,13 @@
 package granary.execution.index;
 
 import granary.execution.archive.Archive;
-import granary.execution.archive.ArchiveGap;
+import granary.execution.archive.ArchiveGaps;
 import granary.execution.archive.ArchiveReader;
 import granary.execution.index.store.BlockAccounts;
 import granary.execution.index.store.EntrySlice;
 import granary.execution.index.store.IndexTable;
 import granary.execution.index.store.PageReader;
+import granary.execution.index.store.ResultsNotHeldException;
 import granary.execution.index.store.StoredSlice;
 import granary.execution.ledger.ExecutedBlock;
 import granary.execution.ledger.history.EntryTree;
@@ -93,10 +94,11 @@ public final class EntryIndex {
 
     /** Deletes the index's rows from the database, and keeps none until it is resumed. Its files are the caller's to delete. */
     public void drop() {
-        if (!isConfigured() || isDropping) {
+        if (isDropping) {
             return;
         }
-        boolean wasKept = isKept();
+        // An index that has been turned off still has its rows.
+        boolean hadRows = isKept() || disk.get(IndexTable.HELD.key()) != null;
         drops.incrementAndGet();
         accounts = null;
         held = HeightRanges.NONE;
@@ -105,7 +107,7 @@ public final class EntryIndex {
         byte[] until = {(byte) Writes.SHORT_LIVED};
         disk.write(new Writes().deleteRange(from, until), () -> {
             isDropping = false;
-            if (wasKept) {
+            if (hadRows) {
                 disk.reclaim(from, until);
             }
         });
@@ -215,8 +217,9 @@ public final class EntryIndex {
 
     /** Returns a task that makes the answer for another indexer. */
     public Function<ArchiveReader, byte[]> slicesFor(ChunkQuery.Entries wanted) {
+        ArchiveGaps gaps = archive.gaps();
         return unlessDropped(new byte[0], reader -> {
-            var pages = new PageReader(reader.disk(), reader.blocks());
+            var pages = new PageReader(reader.disk(), reader.blocks(), gaps);
             var answer = new LayoutWriter();
             int bytes = 0;
             for (long after = 0; after <= wanted.last() - wanted.first() && bytes < ANSWER_BYTES; after++) {
@@ -244,25 +247,27 @@ public final class EntryIndex {
             host.clock().after(0, () -> done.accept(Optional.empty()));
             return;
         }
-        ArchiveGap gap = archive.gap();
+        ArchiveGaps gaps = archive.gaps();
         AccountIndex.View view = accounts.view();
         archive.queryFor(
                 client,
                 unlessDropped(Optional.empty(), reader -> {
                     reader.charge(costBytes);
-                    return question.apply(new IndexSearch(reader.disk(), reader.blocks(), gap, under, view));
+                    return question.apply(new IndexSearch(reader.disk(), reader.blocks(), gaps, under, view));
                 }),
                 Optional.empty(),
                 done);
     }
 
-    /** Whatever a task finds means nothing if the index is dropped before it ends. */
+    /** Whatever a task finds means nothing if the index is dropped before it ends, or if it needs results that are not held. */
     private <A, T> Function<A, T> unlessDropped(T otherwise, Function<A, T> task) {
         int before = drops.get();
         return argument -> {
             try {
                 T found = unlessMalformed(() -> task.apply(argument));
                 return drops.get() == before ? found : otherwise;
+            } catch (ResultsNotHeldException _) {
+                return otherwise;
             } catch (UnreadableDataException e) {
                 if (drops.get() == before) {
                     throw e;

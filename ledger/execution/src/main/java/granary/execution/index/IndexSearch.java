@@ -1,6 +1,7 @@
 package granary.execution.index;
 
 import granary.execution.archive.ArchiveGap;
+import granary.execution.archive.ArchiveGaps;
 import granary.execution.archive.StoredBlocks;
 import granary.execution.index.store.EntrySlice;
 import granary.execution.index.store.FeedRun;
@@ -45,13 +46,13 @@ final class IndexSearch {
     private final AccountIndex.View accounts;
     private final PageReader pages;
 
-    IndexSearch(Disk disk, StoredBlocks blocks, ArchiveGap gap, SealedHead sealed, AccountIndex.View accounts) {
+    IndexSearch(Disk disk, StoredBlocks blocks, ArchiveGaps gaps, SealedHead sealed, AccountIndex.View accounts) {
         this.disk = disk;
         this.blocks = blocks;
-        this.gap = gap;
+        gap = gaps.highest();
         this.sealed = sealed;
         this.accounts = accounts;
-        pages = new PageReader(disk, blocks);
+        pages = new PageReader(disk, blocks, gaps);
     }
 
     /** Reads a member's feed. The member must have had that many entries from the cursor on, at the seal. */

@@ -218,9 +218,7 @@ public final class HistoryPruner {
         for (String kind : List.of(ClosedChain.KIND, ClosedAttestations.KIND)) {
             closed.deleteBelow(new Name(kind, plan.volumes));
         }
-        if (stores.index.isConfigured()) {
-            closed.deleteBelow(new Name(ClosedEntries.KIND, volumes.of(archive.checkpointHeight()) + 1));
-        }
+        closed.deleteBelow(new Name(ClosedEntries.KIND, volumes.of(archive.checkpointHeight()) + 1));
         closed.deleteBelow(stores.ids.firstFileNeededFrom(plan.keptMillis));
         plan.cuts.forEach(cut -> closed.deleteBetween(cut.series(), cut.lowestKept(), cut.subtrees()));
         closed.deleteBelow(CheckpointFile.nameAt(last + 1));

@@ -94,7 +94,9 @@ public final class DamagedFiles {
 
     /** The files from this one up to that number need no repair, now that the disk has synced a floor above them. */
     void forget(Name first, long until) {
-        requireNonNull(byKind.get(first.kind())).subSet(first.number(), until).clear();
+        byKind.getOrDefault(first.kind(), new TreeSet<>())
+                .subSet(first.number(), until)
+                .clear();
         beyondRepair.subSet(first, new Name(first.kind(), until)).clear();
     }
 

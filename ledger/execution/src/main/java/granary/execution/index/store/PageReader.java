@@ -1,5 +1,6 @@
 package granary.execution.index.store;
 
+import granary.execution.archive.ArchiveGaps;
 import granary.execution.archive.StoredBlocks;
 import granary.execution.ledger.history.EntryTree;
 import granary.execution.ledger.history.PackedResults;
@@ -38,13 +39,21 @@ public final class PageReader {
 
     private final Disk disk;
     private final StoredBlocks blocks;
+    private final ArchiveGaps gaps;
     private final PageCodec codec = new PageCodec();
     private @Nullable Page page;
     private @Nullable Lower lower;
     private @Nullable Upper upper;
     private @Nullable Results results;
 
+    /** For a caller that knows the results of its blocks to be held. */
     public PageReader(Disk disk, StoredBlocks blocks) {
+        this(disk, blocks, new ArchiveGaps(List.of()));
+    }
+
+    /** An index can outlast results that were pruned or lost while it was off. A read in those gaps throws {@link ResultsNotHeldException}. */
+    public PageReader(Disk disk, StoredBlocks blocks, ArchiveGaps gaps) {
+        this.gaps = gaps;
         this.disk = disk;
         this.blocks = blocks;
     }
@@ -52,6 +61,9 @@ public final class PageReader {
     PackedEntries entries(PageAddress address) {
         if (page == null || !page.address.equals(address)) {
             long height = address.height();
+            if (gaps.touches(height, height)) {
+                throw new ResultsNotHeldException(height);
+            }
             byte[] stored = require(IndexTable.PAGE.key(height, address.number()));
             page = new Page(address, decode(height, stored));
         }

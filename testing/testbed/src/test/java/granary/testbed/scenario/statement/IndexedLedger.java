@@ -62,7 +62,11 @@ final class IndexedLedger {
     private long firstPaidMillis = Long.MAX_VALUE;
 
     IndexedLedger(long seed, NetworkSize size, IntFunction<IndexMode> choiceOf) {
-        ledger = new Simulation(seed, new TestGenesis(size));
+        this(seed, new TestGenesis(size), choiceOf);
+    }
+
+    IndexedLedger(long seed, TestGenesis keys, IntFunction<IndexMode> choiceOf) {
+        ledger = new Simulation(seed, keys);
         world = ledger.world();
         for (SimNode node : ledger.execution()) {
             choices.put(node.id(), choiceOf.apply(node.id().index()));
