@@ -111,10 +111,7 @@ final class AmendmentPool {
                         .with(alike.stream()
                                 .flatMap(other -> other.addresses().stream())
                                 .toList());
-                if (withCharterOf(amendment, merged).isEmpty()) {
-                    refusal = AmendmentRefusal.Reason.STALE.because(
-                            "another amendment is pending, which only one with a later deadline can overtake");
-                }
+                refusal = merged.refusalAsOvertaken(amendment.charter());
             }
         }
         host.network().send(member, new AmendAnswer(submitted.request(), refusal.orElse(null)));

@@ -1,6 +1,7 @@
 package granary.protocol.membership;
 
 import granary.protocol.charter.Amendment;
+import granary.protocol.charter.AmendmentRefusal;
 import granary.protocol.charter.Charter;
 import granary.protocol.charter.SignedAddress;
 import granary.protocol.codec.LayoutReader;
@@ -81,6 +82,11 @@ public final class Directory {
         return new LayoutWriter().i32(FORMAT).put(contents()).toArray();
     }
 
+    /** Leaves out the amendment, and its newcomers' addresses. */
+    Directory withoutAmendment() {
+        return new Directory(verifier, null, addresses);
+    }
+
     public Verifier verifier() {
         return verifier;
     }
@@ -96,6 +102,20 @@ public final class Directory {
     /** The amendment with the latest deadline that has enough signatures. That deadline may have passed. */
     public Optional<Amendment> amendment() {
         return Optional.ofNullable(amendment);
+    }
+
+    public boolean isPending(Charter charter) {
+        return amendment != null && amendment.charter().equals(charter);
+    }
+
+    /** Says so if the pending charter goes before this one, which can then never become pending. */
+    public Optional<AmendmentRefusal> refusalAsOvertaken(Charter charter) {
+        Comparator<Charter> precedence =
+                Comparator.comparingLong(Charter::deadlineMillis).thenComparing(Charter::hash);
+        return amendment != null && precedence.compare(charter, amendment.charter()) < 0
+                ? AmendmentRefusal.Reason.STALE.because(
+                        "another amendment is pending, which only one with a later deadline can overtake")
+                : Optional.empty();
     }
 
     /** Returns the earliest deadline, from the wanted one on, with which a new charter can become pending. */
@@ -140,12 +160,21 @@ public final class Directory {
         return new DirectoryContents(verifier.handovers(), amendment, List.copyOf(addresses.values()));
     }
 
-    /** Takes whatever is newer. Like the other forms, it throws a {@link MalformedException} if any of that is not genuine. */
+    /**
+     * Takes whatever is newer. Like the other forms, it throws a {@link MalformedException} if any of that is not genuine. An amendment that
+     * the members have signed is genuine even if this release refuses its terms, as a later one may not. It is then left out.
+     */
     public Directory with(DirectoryContents other) {
         Directory merged = with(verifier.after(other.handovers()).orThrow().value());
         Amendment next = other.amendment();
         if (next != null && next.charter().epoch() > merged.epoch().number()) {
-            merged = merged.with(next);
+            try {
+                merged = merged.with(next);
+            } catch (MalformedException e) {
+                if (!merged.verifier.charters().isAgreed(next)) {
+                    throw e;
+                }
+            }
         }
         return merged.with(other.addresses());
     }
@@ -157,9 +186,7 @@ public final class Directory {
 
     /** Takes the amendment, unless the one that it has is the same or goes before it. */
     public Directory with(Amendment other) {
-        Comparator<Charter> precedence =
-                Comparator.comparingLong(Charter::deadlineMillis).thenComparing(Charter::hash);
-        if (amendment != null && precedence.compare(other.charter(), amendment.charter()) <= 0) {
+        if (isPending(other.charter()) || refusalAsOvertaken(other.charter()).isPresent()) {
             return this;
         }
         verifier.charters().refusal(other, other.charter().deadlineMillis()).ifPresent(refusal -> {

@@ -43,10 +43,14 @@ final class DirectoryServer {
                 .equals(request.opening());
         int skipped = (int) Math.max(0, agrees ? request.epoch() : request.epoch() - 1);
         DirectoryContents whole = directory.contents();
+        // An asker that lacks the present version must still learn of it, and may refuse an amendment that follows its
+        // rules.
+        boolean raisesVersion =
+                directory.epoch().at(skipped).version() < directory.epoch().version();
         int maxBytes = Math.min(DirectoryPage.MAX_BYTES, new LinkRule(roster.self(), asker).maxFrameBytes());
         DirectoryContents page = new DirectoryContents(
                         whole.handovers().subList(skipped, whole.handovers().size()),
-                        whole.amendment(),
+                        raisesVersion ? null : whole.amendment(),
                         whole.addresses())
                 .within(maxBytes - ENVELOPE_BYTES);
         rate.charge(asker, (long) ENVELOPE_BYTES + page.encode().length);

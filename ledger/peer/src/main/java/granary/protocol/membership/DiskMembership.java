@@ -59,10 +59,16 @@ public final class DiskMembership {
                         () -> directory.with(Directory.decode(stored).asOf(nowMillis)));
     }
 
-    /** It needs no sync, since a disk never keeps a later write of the layer and loses this one. */
+    /**
+     * It needs no sync, since a disk never keeps a later write of the layer and loses this one. The pending amendment is left out, because
+     * the node may go back to a release that refuses it.
+     */
     static void note(Disk disk, NodeIdentity node, Directory directory) {
         if (directory.epoch().number() > Epoch.FIRST_EPOCH || !isFounder(node)) {
-            disk.write(ownedBy(node.signer().publicKey()).put(DIRECTORY_KEY, directory.encode()), () -> {});
+            disk.write(
+                    ownedBy(node.signer().publicKey())
+                            .put(DIRECTORY_KEY, directory.withoutAmendment().encode()),
+                    () -> {});
         }
     }
 

@@ -59,6 +59,13 @@ public final class CharterVerifier {
                 .or(() -> refusalOfCount(amendment));
     }
 
+    /** Whether enough members have signed it as the next epoch's charter, whatever its terms are. Every release judges that alike. */
+    public boolean isAgreed(Amendment amendment) {
+        return refusalOfCount(amendment)
+                .or(() -> refusalOfOrigin(amendment, amendment.charter().deadlineMillis()))
+                .isEmpty();
+    }
+
     /** Checks one node's signature, by its seat in the charter. The caller judges the minute. */
     public Verdict<Ready> ready(Charter charter, NodeId seat, Ready ready, Signature signature) {
         return Verified.unless(

@@ -12,10 +12,10 @@ import granary.custody.KeyFiles;
 import granary.files.settings.HostAndPort;
 import granary.member.ceremony.MemberFolder;
 import granary.member.charter.AmendmentDraft;
+import granary.member.charter.CharterStanding;
 import granary.member.charter.Newcomer;
 import granary.protocol.charter.AmendmentRefusal;
 import granary.protocol.charter.Charter;
-import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.GenesisFile;
 import granary.protocol.genesis.NodeId;
@@ -23,8 +23,6 @@ import granary.runtime.DirectorySource;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -200,41 +198,49 @@ public final class CharterCommand extends BaseCommand {
                         .map(file -> AmendmentDraft.read(file, ledger.genesis()))
                         .reduce(AmendmentDraft::and)
                         .orElseThrow();
-                Optional<AmendmentRefusal> refusal = new AmendmentDraft(
-                                DirectoryOptions.fetch(ledger).verifier(), draft.amendment(), draft.addresses())
-                        .refusal(System.currentTimeMillis());
-                if (refusal.isEmpty()) {
-                    refusal = mostFrequent(draft.submitThrough(ledger.operator(), TIMEOUT));
-                    if (refusal.map(AmendmentRefusal::reason).equals(Optional.of(AmendmentRefusal.Reason.STALE))) {
-                        // The first nodes to be asked may have enacted it before the others were.
-                        var _ = DirectoryOptions.fetch(ledger);
-                    }
-                }
-                Epoch epoch = ledger.operator().directory().epoch();
-                long number = draft.charter().epoch();
-                if (epoch.knows(number)
-                        && epoch.at(number).charterHash().equals(draft.charter().hash())) {
-                    return report(
-                            draft, "enacted", "The charter has been enacted already, and began epoch " + number + ".");
-                }
-                return report(draft, refusal);
+                return report(
+                        draft,
+                        CharterStanding.byDirectory(draft, DirectoryOptions.fetch(ledger), System.currentTimeMillis())
+                                .orElseGet(() -> submit(draft, ledger)));
             }
         }
 
-        private int report(AmendmentDraft draft, Optional<AmendmentRefusal> refusal) {
-            if (refusal.isEmpty()) {
-                return report(
-                        draft,
-                        "pending",
-                        "The charter is pending. It is enacted once its nodes are ready, and 'granary status' names those that are awaited.");
-            }
-            return refusal.get().reason() == AmendmentRefusal.Reason.TOO_FEW_SIGNATURES
-                    ? report(
+        /** The first nodes to be asked may have enacted it before the others were, so the directory is fetched again. */
+        private static CharterStanding submit(AmendmentDraft draft, LedgerAccess ledger) {
+            List<Optional<AmendmentRefusal>> answers = draft.submitThrough(ledger.operator(), TIMEOUT);
+            return CharterStanding.of(draft, DirectoryOptions.fetch(ledger), answers, System.currentTimeMillis());
+        }
+
+        private int report(AmendmentDraft draft, CharterStanding standing) {
+            return switch (standing) {
+                case CharterStanding.Enacted() ->
+                    report(
+                            draft,
+                            "enacted",
+                            "The charter has been enacted already, and began epoch "
+                                    + draft.charter().epoch() + ".");
+                case CharterStanding.Pending() ->
+                    report(
+                            draft,
+                            "pending",
+                            "The charter is pending. It is enacted once its nodes are ready, and 'granary status' names those that are awaited.");
+                case CharterStanding.NeedsSignatures(AmendmentRefusal lack) ->
+                    report(
                             draft,
                             "needs-signatures",
                             "The nodes remember it until they restart, or you submit eight other charters: "
-                                    + SafeText.of(refusal.get().explanation()) + ".")
-                    : refused(common, refusal.get());
+                                    + SafeText.of(lack.explanation()) + ".");
+                case CharterStanding.Refused(AmendmentRefusal refusal) -> refused(common, refusal);
+                case CharterStanding.Unknown(Optional<AmendmentRefusal> unconfirmed) ->
+                    throw new TradeException(
+                            TradeException.Reason.UNANSWERED,
+                            unconfirmed
+                                            .map(refusal -> "the nodes that answered call it "
+                                                    + SafeText.of(refusal.toString())
+                                                    + ". This release finds no such fault, so it may yet be enacted")
+                                            .orElse("no node answered")
+                                    + ". It is safe to submit again");
+            };
         }
 
         private int report(AmendmentDraft draft, String state, String news) {
@@ -284,19 +290,6 @@ public final class CharterCommand extends BaseCommand {
                 return epoch < awaited ? ExitCode.UNKNOWN : ExitCode.DONE;
             }
         }
-    }
-
-    /** Nodes may lie, so the most frequent reason is reported, in its most frequent words. Honest nodes' words may differ. */
-    static Optional<AmendmentRefusal> mostFrequent(List<Optional<AmendmentRefusal>> answers) {
-        var reasons = answers.stream()
-                .map(answer -> answer.map(AmendmentRefusal::reason))
-                .toList();
-        return answers.stream()
-                .max(Comparator.<Optional<AmendmentRefusal>>comparingInt(
-                                answer -> Collections.frequency(reasons, answer.map(AmendmentRefusal::reason)))
-                        .thenComparingInt(answer -> Collections.frequency(answers, answer)))
-                .orElseThrow(() -> new TradeException(
-                        TradeException.Reason.UNANSWERED, "no node answered. It is safe to submit again"));
     }
 
     static Map<String, Object> asJson(AmendmentDraft draft) {

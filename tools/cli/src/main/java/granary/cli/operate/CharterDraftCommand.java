@@ -195,12 +195,12 @@ final class CharterDraftCommand extends BaseCommand implements Callable<Integer>
                 maxAccounts,
                 maxHolds,
                 keysIn(governanceKeys),
-                participants(protocolVersion == null ? present.version() : protocolVersion),
+                participants(present.version()),
                 protocolVersion == null ? OptionalInt.empty() : OptionalInt.of(protocolVersion),
                 pruning::givenOr);
     }
 
-    /** Before version 3 no observer can have a member's name, so a new member's is left for a later charter. */
+    /** Until version 3 is active no observer can have a member's name, so a new member's is left for a later charter. */
     private MemberChange participants(int version) {
         var joining = new ArrayList<Member>();
         var observing = new LinkedHashMap<String, PublicKey>();

@@ -2,14 +2,12 @@ package granary.cli.operate;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import granary.protocol.charter.AmendmentRefusal;
 import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.PublicKey;
 import granary.protocol.genesis.Role;
 import granary.protocol.message.MembershipStatus;
 import granary.protocol.message.MembershipStatus.KnownAmendment;
 import java.util.List;
-import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 /** Honest nodes may hold different signatures of one charter (B2012). */
@@ -20,17 +18,6 @@ class EpochChangeTest {
                 List.of(knowing(0, 1, 2), knowing(0, 1, 2), knowing(0, 1, 2, 3), knowing(0, 1, 2, 3));
 
         assertThat(EpochChange.vouchedAmong(told, 0)).isEqualTo(knowing(0, 1, 2).amendments());
-    }
-
-    @Test
-    void liarsWhoAgreeDoNotOutvoteHonestNodesThatCountDifferently() {
-        Optional<AmendmentRefusal> lie = AmendmentRefusal.Reason.FORGED.because("no");
-        AmendmentRefusal.Reason tooFew = AmendmentRefusal.Reason.TOO_FEW_SIGNATURES;
-
-        assertThat(CharterCommand.mostFrequent(
-                        List.of(lie, lie, tooFew.because("1"), tooFew.because("2"), tooFew.because("3"))))
-                .map(AmendmentRefusal::reason)
-                .contains(tooFew);
     }
 
     private static MembershipStatus knowing(Integer... signers) {

@@ -13,6 +13,8 @@ import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.Member;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.ProtocolVersions;
+import granary.protocol.genesis.Terms;
+import granary.protocol.membership.Directory;
 import granary.protocol.message.DirectoryContents;
 import granary.protocol.verify.Verifier;
 import granary.runtime.OperatorClient;
@@ -106,10 +108,33 @@ public record AmendmentDraft(Verifier verifier, Amendment amendment, List<Signed
 
     /** Returns why it must not be signed, whoever else has. */
     public Optional<AmendmentRefusal> refusal(long nowMillis) {
-        return verifier.charters()
+        return refusalUnder(verifier, nowMillis).or(this::refusalByEarlierReleases);
+    }
+
+    /** Returns why no node that knows this directory can make it pending, however many more sign it. */
+    Optional<AmendmentRefusal> refusalIn(Directory known, long nowMillis) {
+        return refusalUnder(known.verifier(), nowMillis).or(() -> known.refusalAsOvertaken(charter()));
+    }
+
+    private Optional<AmendmentRefusal> refusalUnder(Verifier judge, long nowMillis) {
+        return judge.charters()
                 .refusal(amendment, nowMillis)
                 .filter(refusal -> refusal.reason() != AmendmentRefusal.Reason.TOO_FEW_SIGNATURES)
                 .or(this::refusalOfVersion);
+    }
+
+    /**
+     * Until a version is active, any node may run a release that lacks it. Such a release takes a member's observer for a forgery. Nodes do
+     * not make this check, since all releases of one version must accept the same charters.
+     */
+    private Optional<AmendmentRefusal> refusalByEarlierReleases() {
+        Terms next = amendment.terms();
+        return verifier.epoch().version() < ProtocolVersions.THIRD
+                        && next.observers().stream()
+                                .anyMatch(observer -> next.memberOf(observer).isPresent())
+                ? AmendmentRefusal.Reason.BAD_VERSION.because(
+                        "a member's observer needs version 3 to be active already, so name it in a later charter")
+                : Optional.empty();
     }
 
     /** A release that lacks the version could not tell its signer all that the charter changes. */

@@ -255,7 +255,7 @@ class AmendmentDraftTest {
         return AmendmentDraft.of(new Verifier(genesis, Ed25519.SCHEME), change, List.of(), DEADLINE_MILLIS);
     }
 
-    private static Genesis genesis(String name) {
+    static Genesis genesis(String name) {
         List<Member> members = NAMES.stream()
                 .map(member -> new Member(member, key(member).publicKey()))
                 .toList();
@@ -277,7 +277,7 @@ class AmendmentDraftTest {
                 new OpeningAccountsDigest(1, Hash.ZERO));
     }
 
-    private static Signer key(String name) {
+    static Signer key(String name) {
         return Ed25519.SCHEME.signer(Arrays.copyOf(name.getBytes(StandardCharsets.UTF_8), KeyFile.BYTES));
     }
 }

@@ -1,0 +1,128 @@
+package granary.member.charter;
+
+import static granary.member.charter.AmendmentDraftTest.key;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import granary.protocol.charter.Amendment;
+import granary.protocol.charter.AmendmentRefusal;
+import granary.protocol.charter.AmendmentRefusal.Reason;
+import granary.protocol.charter.SignedAddress;
+import granary.protocol.codec.MalformedException;
+import granary.protocol.crypto.Ed25519;
+import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.NodeId;
+import granary.protocol.membership.Directory;
+import granary.protocol.message.DirectoryContents;
+import granary.protocol.verify.Verifier;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.Set;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+
+/** B3244 and B3245. Nodes may lie, or run a release that judges a charter differently. */
+class CharterAmongReleasesTest {
+    private static final long DEADLINE_MILLIS = 1_800_000_000_000L;
+    private static final long NOW_MILLIS = DEADLINE_MILLIS - 1000;
+    private static final Optional<AmendmentRefusal> PENDING = Optional.empty();
+    private static final Optional<AmendmentRefusal> TAKEN = Reason.BAD_MEMBERS.because("the name Bank is taken");
+
+    private final Genesis genesis = AmendmentDraftTest.genesis("harvest").atVersion(2);
+    private final Verifier verifier = new Verifier(genesis, Ed25519.SCHEME);
+    private final Directory empty = Directory.of(verifier);
+    private final AmendmentDraft activation = signed(draft("Bank", DEADLINE_MILLIS));
+
+    @Test
+    void nobodyDraftsOrSignsAnActivationThatTheOldReleaseRefuses() {
+        assertThat(activation.refusal(NOW_MILLIS)).map(AmendmentRefusal::reason).contains(Reason.BAD_VERSION);
+        assertThat(draft("Auditor", DEADLINE_MILLIS).refusal(NOW_MILLIS)).isEmpty();
+    }
+
+    @Test
+    void aCharterThatAnyNodeHasTakenIsPendingHoweverManyRefuseIt() {
+        assertThat(standing(empty, List.of(TAKEN, TAKEN, TAKEN, PENDING))).isEqualTo(new CharterStanding.Pending());
+        assertThat(standing(empty.with(activation.amendment()), List.of(TAKEN, TAKEN)))
+                .isEqualTo(new CharterStanding.Pending());
+    }
+
+    @Test
+    void aRefusalThatTheSubmitterCannotConfirmIsNotFinal() {
+        assertThat(standing(empty, List.of(TAKEN, TAKEN))).isEqualTo(new CharterStanding.Unknown(TAKEN));
+    }
+
+    @Test
+    void aLapseCountsOnlyIfTheNodesAgreeWithTheSubmittersClock() {
+        Optional<AmendmentRefusal> lapsed = Reason.STALE.because("its deadline has passed");
+
+        assertThat(CharterStanding.of(activation, empty, List.of(PENDING), DEADLINE_MILLIS + 1))
+                .isEqualTo(new CharterStanding.Pending());
+        assertThat(CharterStanding.of(activation, empty, List.of(lapsed, lapsed, PENDING), DEADLINE_MILLIS + 1))
+                .isEqualTo(new CharterStanding.Refused(lapsed.orElseThrow()));
+    }
+
+    @Test
+    void anOvertakenCharterIsRefusedUnsent() {
+        Directory later =
+                empty.with(signed(draft("Auditor", DEADLINE_MILLIS + 1)).amendment());
+
+        assertThat(CharterStanding.byDirectory(activation, later, NOW_MILLIS))
+                .containsInstanceOf(CharterStanding.Refused.class);
+    }
+
+    @Test
+    void liarsWhoAgreeDoNotOutvoteHonestNodesThatCountDifferently() {
+        Optional<AmendmentRefusal> lie = Reason.FORGED.because("no");
+        Reason tooFew = Reason.TOO_FEW_SIGNATURES;
+
+        assertThat(standing(
+                        empty,
+                        List.of(
+                                lie,
+                                lie,
+                                PENDING,
+                                PENDING,
+                                tooFew.because("1"),
+                                tooFew.because("2"),
+                                tooFew.because("3"))))
+                .isInstanceOf(CharterStanding.NeedsSignatures.class);
+    }
+
+    /** A later release may allow that name. */
+    @Test
+    void signedTermsThatThisReleaseRefusesDoNotSpoilTheRestOfADirectory() {
+        AmendmentDraft odd = draft("a=b", DEADLINE_MILLIS);
+        SignedAddress moved = SignedAddress.sign(genesis, key(NodeId.storage(1).toString()), 1, "elsewhere", 7100);
+
+        Directory merged = empty.with(pageOf(signed(odd).amendment(), moved));
+
+        assertThat(merged.amendment()).isEmpty();
+        assertThat(merged.signedAddressOf(moved.key())).contains(moved);
+        assertThatThrownBy(() -> empty.with(pageOf(odd.signedWith(key("Bank")).amendment(), moved)))
+                .isInstanceOf(MalformedException.class);
+    }
+
+    private static DirectoryContents pageOf(Amendment amendment, SignedAddress address) {
+        return new DirectoryContents(List.of(), amendment, List.of(address));
+    }
+
+    private CharterStanding standing(Directory known, List<Optional<AmendmentRefusal>> answers) {
+        return CharterStanding.of(activation, known, answers, NOW_MILLIS);
+    }
+
+    private AmendmentDraft draft(String observer, long deadlineMillis) {
+        var observing = new MemberChange(
+                List.of(), Map.of(), Set.of(), Map.of(observer, key("reader").publicKey()));
+        return AmendmentDraft.of(
+                verifier,
+                TermsChange.of(new TreeMap<>(), OptionalInt.empty(), observing, OptionalInt.of(3)),
+                List.of(),
+                deadlineMillis);
+    }
+
+    private static AmendmentDraft signed(AmendmentDraft draft) {
+        return draft.signedWith(key("Bank")).signedWith(key("Mill")).signedWith(key("Silo"));
+    }
+}
