@@ -26,7 +26,7 @@ public final class UnsignedJars {
     public static void make(ClassPath original) throws IOException {
         for (Path entry : original.entries()) {
             if (Files.isRegularFile(entry)) {
-                copyIfSigned(entry, copyOf(entry, original));
+                copyIfSigned(entry, copiesOf(entry, original));
             }
         }
     }
@@ -35,21 +35,22 @@ public final class UnsignedJars {
     public static ClassPath in(ClassPath original) {
         return new ClassPath(original.entries().stream()
                 .map(entry -> {
-                    Path copy = copyOf(entry, original);
-                    return Files.isRegularFile(copy)
-                                    && copy.toFile().lastModified()
-                                            >= entry.toFile().lastModified()
-                            ? copy
-                            : entry;
+                    Path copies = copiesOf(entry, original);
+                    Path copy = Files.isDirectory(copies) ? copyIn(copies, entry) : entry;
+                    return Files.isRegularFile(copy) ? copy : entry;
                 })
                 .toList());
     }
 
-    private static Path copyOf(Path entry, ClassPath original) {
+    private static Path copiesOf(Path entry, ClassPath original) {
         return original.entries().getFirst().resolveSibling("unsigned").resolve(entry.getFileName());
     }
 
-    private static void copyIfSigned(Path jar, Path copy) throws IOException {
+    private static Path copyIn(Path copies, Path jar) {
+        return copies.resolve(JarChecksum.of(List.of(jar)) + ".jar");
+    }
+
+    private static void copyIfSigned(Path jar, Path copies) throws IOException {
         List<String> signatures;
         Manifest manifest;
         try (var signed = new JarFile(jar.toFile(), false)) {
@@ -64,7 +65,7 @@ public final class UnsignedJars {
         }
         // The sections hold a digest for each class, and are parsed at every start.
         manifest.getEntries().clear();
-        Path draft = Files.createTempFile(Files.createDirectories(copy.getParent()), "copying", null);
+        Path draft = Files.createTempFile(Files.createDirectories(copies), "copying", null);
         Files.copy(jar, draft, StandardCopyOption.REPLACE_EXISTING);
         try (FileSystem contents = FileSystems.newFileSystem(draft)) {
             for (String name : signatures) {
@@ -75,6 +76,6 @@ public final class UnsignedJars {
             }
         }
         Folders.sync(draft);
-        Files.move(draft, copy, StandardCopyOption.ATOMIC_MOVE);
+        Files.move(draft, copyIn(copies, jar), StandardCopyOption.ATOMIC_MOVE);
     }
 }
