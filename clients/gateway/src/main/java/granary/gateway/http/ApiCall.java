@@ -56,12 +56,13 @@ public final class ApiCall {
 
     private final Context context;
     private final Fields query;
-    private final int maxBodyBytes;
+    private final RequestBody.Limit bodyLimit;
     private final RequestShare share;
     private final RequestAdmission admission;
     private final RequestLogContext notes;
     private final long beganNanos;
     private long bodyLength;
+    private int bodyTokens;
 
     /** An answer that is too long to be held whole. It must be the same each time that it is written. */
     public interface Text {
@@ -70,7 +71,7 @@ public final class ApiCall {
 
     ApiCall(
             Context context,
-            int maxBodyBytes,
+            RequestBody.Limit bodyLimit,
             RequestShare share,
             List<String> parameters,
             RequestAdmission admission,
@@ -78,7 +79,7 @@ public final class ApiCall {
         this.admission = admission;
         this.notes = notes;
         this.context = context;
-        this.maxBodyBytes = maxBodyBytes;
+        this.bodyLimit = bodyLimit;
         this.share = share;
         beganNanos = beganNanos(context);
         // A mistyped 'floor' that was ignored would quietly give a stale answer.
@@ -271,7 +272,7 @@ public final class ApiCall {
     }
 
     public RequestFields body(List<String> known) {
-        byte[] body = bodyBytes(Problem.BAD_JSON);
+        byte[] body = jsonBytes();
         holdWithBody(0);
         return new RequestFields(Json.parse(body, timeLeft()), known);
     }
@@ -283,17 +284,17 @@ public final class ApiCall {
      * @param mostBytes gives, from the body's length, the most that {@link #holdWithBody} will be asked for
      */
     public RequestFields bodyInTurn(List<String> known, IntToLongFunction mostBytes) {
-        byte[] body = bodyBytes(Problem.BAD_JSON);
+        byte[] body = jsonBytes();
         share.hold(body.length);
         share.holdInTurn(
-                MemoryCosts.ofJson(body.length) + mostBytes.applyAsLong(body.length),
+                MemoryCosts.ofJson(bodyLength, bodyTokens) + mostBytes.applyAsLong(body.length),
                 timeLeft().dividedBy(2));
         return new RequestFields(Json.parse(body, timeLeft()), known);
     }
 
     /** Charges the request this much memory, on top of its parsed JSON. */
     public void holdWithBody(long bytes) {
-        share.hold(MemoryCosts.ofJson(bodyLength) + bytes);
+        share.hold(MemoryCosts.ofJson(bodyLength, bodyTokens) + bytes);
     }
 
     /** Does the same for a request that keeps no part of its body's tree. */
@@ -303,7 +304,7 @@ public final class ApiCall {
 
     /** Has the body parsed as it arrives. The parser must charge the memory of what it keeps. */
     public <T> T streamedBody(Function<InputStream, T> parser) {
-        return new RequestBody(context, maxBodyBytes, share, this::timeLeft).parse(Problem.BAD_REQUEST, parser::apply);
+        return new RequestBody(context, bodyLimit, share, this::timeLeft).parse(Problem.BAD_REQUEST, parser::apply);
     }
 
     public void streamXml(XmlDocument document) {
@@ -371,9 +372,10 @@ public final class ApiCall {
         }
     }
 
-    private byte[] bodyBytes(Problem ifCutShort) {
-        byte[] body = new RequestBody(context, maxBodyBytes, share, this::timeLeft).read(ifCutShort);
+    private byte[] jsonBytes() {
+        byte[] body = new RequestBody(context, bodyLimit, share, this::timeLeft).read(Problem.BAD_JSON);
         bodyLength = body.length;
+        bodyTokens = Json.mostTokensIn(body);
         return body;
     }
 

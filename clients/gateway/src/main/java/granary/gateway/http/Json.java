@@ -11,6 +11,7 @@ import java.util.concurrent.TimeUnit;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.StreamReadFeature;
+import tools.jackson.core.exc.StreamConstraintsException;
 import tools.jackson.core.json.JsonFactory;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
@@ -20,8 +21,11 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** Reads and writes the gateway's JSON, with strict limits on what a caller sends. */
 public final class Json {
-    /** A tree takes many times the room of its text, so this bounds memory where the length alone would not. */
-    private static final int MAX_TOKENS = 200_000;
+    /**
+     * The densest content that can fill the longest body is clearings' positions, which take over four bytes for each token.
+     * Junk can be far denser, and a tree takes many times the room of its text.
+     */
+    static final int MAX_TOKENS = RequestClass.BULK.maxBodyBytes / 4;
 
     private static final JsonMapper STRICT = JsonMapper.builder(JsonFactory.builder()
                     .streamReadConstraints(StreamReadConstraints.builder()
@@ -77,6 +81,18 @@ public final class Json {
         return Instant.ofEpochMilli(millis).toString();
     }
 
+    /** Bounds the tokens of the body's tree without parsing it. Each but the first is a closing bracket, or follows a comma, a colon or an opening one. */
+    static int mostTokensIn(byte[] body) {
+        int tokens = 1;
+        for (byte next : body) {
+            tokens += switch (next) {
+                case '{', '}', '[', ']', ',', ':' -> 1;
+                default -> 0;
+            };
+        }
+        return Math.min(tokens, MAX_TOKENS);
+    }
+
     static JsonNode parse(byte[] body, Duration timeLeft) {
         if (body.length <= MAX_SMALL_BYTES) {
             return parse(body);
@@ -103,6 +119,10 @@ public final class Json {
             }
             return json;
         } catch (JacksonException e) {
+            if (e instanceof StreamConstraintsException
+                    && e.getOriginalMessage().startsWith("Token count")) {
+                throw Problem.TOO_LARGE.because("a body has at most " + MAX_TOKENS + " names, values and brackets");
+            }
             throw Problem.BAD_JSON.because(JsonErrors.describe(e));
         }
     }

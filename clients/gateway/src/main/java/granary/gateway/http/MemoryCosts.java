@@ -22,7 +22,9 @@ public final class MemoryCosts {
     /** A tree takes up to 52 times the room of its text. The parsers bound its nodes, and so bound it. */
     private static final int TREE_BYTES_PER_BYTE = 52;
 
-    private static final long MAX_JSON_TREE_BYTES = 16 << 20;
+    /** The dearest JSON is nested objects with one field each. */
+    private static final long TREE_BYTES_PER_TOKEN = 84;
+
     private static final long MAX_XML_TREE_BYTES = 80 << 20;
 
     /** A payment of a file as it was read, without its remittance text. */
@@ -65,8 +67,8 @@ public final class MemoryCosts {
     }
 
     /** The body is held as bytes, as the parser's characters, as strings, and as bytes again in its canonical form. */
-    static long ofJson(long length) {
-        return ofText(length) + Math.min(TREE_BYTES_PER_BYTE * length, MAX_JSON_TREE_BYTES);
+    static long ofJson(long length, int tokens) {
+        return ofText(length) + Math.min(TREE_BYTES_PER_BYTE * length, TREE_BYTES_PER_TOKEN * tokens);
     }
 
     /** The same, once its tree has been dropped. */

@@ -1,10 +1,8 @@
 package granary.gateway.http;
 
-import granary.client.keys.PaymentKeys;
 import granary.gateway.access.AccessLog;
 import granary.gateway.access.ApiCaller;
 import granary.gateway.access.Authenticator;
-import granary.gateway.access.CallerQueues;
 import granary.gateway.access.DiskReserve;
 import granary.gateway.access.FairConcurrencyLimit;
 import granary.gateway.access.MemoryBudget;
@@ -17,6 +15,7 @@ import io.javalin.http.Handler;
 import io.javalin.http.HandlerType;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -48,8 +47,7 @@ public final class RequestAdmission {
     private final RefusalPause refusals = new RefusalPause();
     private final StrangerLimits strangers;
     private final RequestMetrics metrics = new RequestMetrics();
-    private final Map<RequestClass, CallerQueues> queues = new EnumMap<>(RequestClass.class);
-    private final Map<RequestClass, FairConcurrencyLimit> places = new EnumMap<>(RequestClass.class);
+    private final Map<RequestClass, ClassPlaces> places = new EnumMap<>(RequestClass.class);
 
     /** Half of each class's places may go to requests that depend on other banks, which share them as callers do. */
     private final Map<RequestClass, OwnerPlaces> ownersPlaces = new EnumMap<>(RequestClass.class);
@@ -88,29 +86,42 @@ public final class RequestAdmission {
 
     /** Wraps an action in admission control. The query may hold these parameters, and no others. */
     public Handler admit(RequestClass requestClass, Action action, String... parameters) {
-        return admitWith(requestClass, Set.of(requestClass.needs), action, parameters);
+        return admitWith(requestClass, requestClass, Set.of(requestClass.needs), action, parameters);
     }
 
     /** Wraps an action for any token that may have some operation signed. The action must check each operation's right. */
     public Handler admitAnySigner(RequestClass requestClass, Action action, String... parameters) {
-        return admitWith(requestClass, Permission.FOR_OPERATIONS, action, parameters);
+        return admitWith(requestClass, requestClass, Permission.FOR_OPERATIONS, action, parameters);
     }
 
-    /** Wraps an action like {@link #admitAnySigner}, in the class that the request's stated length needs. */
+    /** Wraps an action like {@link #admitAnySigner}, in the class that the request's length needs. */
     public Handler admitOperations(Action action, String... parameters) {
-        Handler asUsual = admitAnySigner(RequestClass.SIGNING, action, parameters);
-        Handler asClearing = admitAnySigner(RequestClass.CLEARING, action, parameters);
-        return context -> (context.req().getContentLengthLong() > RequestClass.SIGNING.maxBodyBytes
-                        ? asClearing
-                        : asUsual)
-                .handle(context);
+        return admitByLength(
+                RequestClass.SIGNING, RequestClass.CLEARING, Permission.FOR_OPERATIONS, action, parameters);
     }
 
-    private Handler admitWith(RequestClass requestClass, Set<Permission> anyOf, Action action, String... parameters) {
-        FairConcurrencyLimit shared =
-                places.computeIfAbsent(requestClass, _ -> new FairConcurrencyLimit(requestClass.atOnce));
-        CallerQueues queue =
-                queues.computeIfAbsent(requestClass, _ -> new CallerQueues(roomInQueues, RefusalPause.PAUSE));
+    /** Wraps an action as a small or a large bulk, as its length needs. Its token needs one of these rights. */
+    public Handler admitBulk(Set<Permission> anyOf, Action action, String... parameters) {
+        return admitByLength(RequestClass.SMALL_BULK, RequestClass.BULK, anyOf, action, parameters);
+    }
+
+    /** A request that states no length begins as a small one, and also takes a large one's place if its body proves to need that. */
+    private Handler admitByLength(
+            RequestClass small, RequestClass large, Set<Permission> anyOf, Action action, String... parameters) {
+        Handler asSmall = admitWith(small, large, anyOf, action, parameters);
+        Handler asLarge = admitWith(large, large, anyOf, action, parameters);
+        return context ->
+                (context.req().getContentLengthLong() > small.maxBodyBytes ? asLarge : asSmall).handle(context);
+    }
+
+    private Handler admitWith(
+            RequestClass requestClass,
+            RequestClass largest,
+            Set<Permission> anyOf,
+            Action action,
+            String... parameters) {
+        ClassPlaces own = placesOf(requestClass);
+        ClassPlaces ofLargest = placesOf(largest);
         OwnerPlaces owners = ownersPlaces.computeIfAbsent(requestClass, _ -> new OwnerPlaces(requestClass.atOnce / 2));
         return refusals.around(context -> {
             RequestLogContext notes = RequestLogContext.of(context, authenticator);
@@ -124,20 +135,20 @@ public final class RequestAdmission {
                     ApiCall.wantsHandovers(HeaderRules.queryOf(context), requestClass) ? handoverChars.getAsInt() : 0;
             ApiCaller caller = notes.caller();
             EndPoint connection = connectionOf(context);
-            Supplier<Duration> patience =
-                    PaymentKeys.within(ApiCall.timeLeft(context).dividedBy(2));
-            if (!shared.takeInTurn(caller.name(), patience.get())
-                    && !queue.await(caller.name(), () -> shared.tryTake(caller.name()), patience.get())) {
-                throw Problem.BUSY.because(
-                        "this caller has its share of the " + requestClass.atOnce + " served at once");
-            }
+            var givingBack = new ArrayList<Runnable>();
+            givingBack.add(own.take(caller.name(), ApiCall.timeLeft(context).dividedBy(2)));
             long beganNanos = System.nanoTime();
             try (var share = new RequestShare(
                     caller.name(), memory, requestClass.baseBytes + MemoryCosts.ofHandovers(carried), owners)) {
                 connections.beginServing(connection);
                 share.hold(0);
-                var call = new ApiCall(
-                        context, requestClass.maxBodyBytesWith(carried), share, List.of(parameters), this, notes);
+                var limit = new RequestBody.Limit(
+                        requestClass.maxBodyBytesWith(carried), largest.maxBodyBytesWith(carried), () -> {
+                            givingBack.add(ofLargest.take(
+                                    caller.name(), ApiCall.timeLeft(context).dividedBy(2)));
+                            share.raiseBase(largest.baseBytes - requestClass.baseBytes);
+                        });
+                var call = new ApiCall(context, limit, share, List.of(parameters), this, notes);
                 notes.acceptQuery();
                 // A monitor's routes confirm its token themselves.
                 if (requestClass != RequestClass.MONITORING && !isUnrevoked(context, requestClass, call::timeLeft)) {
@@ -151,22 +162,15 @@ public final class RequestAdmission {
                 // While the request still holds its place, so that slow readers cannot pile up responses in memory.
                 ResponseBody.deliver(context);
             } finally {
-                shared.giveBack(caller.name());
-                queue.serve();
+                givingBack.forEach(Runnable::run);
                 connections.endServing(connection, caller);
                 metrics.served(requestClass, TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - beganNanos));
             }
         });
     }
 
-    /** Wraps an action as a small bulk if its stated length fits that, and otherwise as a large one. Its token needs one of these rights. */
-    public Handler admitBulk(Set<Permission> anyOf, Action action, String... parameters) {
-        Handler asSmall = admitWith(RequestClass.SMALL_BULK, anyOf, action, parameters);
-        Handler asLarge = admitWith(RequestClass.BULK, anyOf, action, parameters);
-        return context -> {
-            long length = context.req().getContentLengthLong();
-            (length >= 0 && length <= RequestClass.SMALL_BULK.maxBodyBytes ? asSmall : asLarge).handle(context);
-        };
+    private ClassPlaces placesOf(RequestClass requestClass) {
+        return places.computeIfAbsent(requestClass, _ -> new ClassPlaces(requestClass.atOnce, roomInQueues));
     }
 
     /**
@@ -179,7 +183,7 @@ public final class RequestAdmission {
         return context -> {
             RequestLogContext notes = RequestLogContext.of(context, authenticator);
             notes.enter(RequestClass.PUBLIC);
-            action.serve(new ApiCall(context, 0, nothing, List.of(), this, notes));
+            action.serve(new ApiCall(context, RequestBody.Limit.NO_BODY, nothing, List.of(), this, notes));
             ResponseBody.deliver(context);
         };
     }

@@ -11,7 +11,7 @@ import java.util.function.Supplier;
 import org.eclipse.jetty.io.EndPoint;
 
 /** Reads a request's body within the caller's {@code wait}, and charges its memory as it arrives. */
-record RequestBody(Context context, int maxBytes, RequestShare share, Supplier<Duration> timeLeft) {
+record RequestBody(Context context, Limit limit, RequestShare share, Supplier<Duration> timeLeft) {
     private static final int CHUNK_BYTES = 8 << 10;
 
     /** A buffer that doubles holds three times its content while it does. */
@@ -22,6 +22,11 @@ record RequestBody(Context context, int maxBytes, RequestShare share, Supplier<D
 
     /** How long a body of up to twice the limit is read and dropped, before it is refused. */
     private static final Duration DROPPING = Duration.ofSeconds(1);
+
+    /** @param outgrown is run once if the body passes the usual length, and may refuse it by throwing */
+    record Limit(int usualBytes, int maxBytes, Runnable outgrown) {
+        static final Limit NO_BODY = new Limit(0, 0, () -> {});
+    }
 
     interface Parser<T> {
         T parse(InputStream body) throws IOException;
@@ -55,10 +60,12 @@ record RequestBody(Context context, int maxBytes, RequestShare share, Supplier<D
                 throw failing(timeLeft.get().isZero() ? late() : ifCutShort.because("the body was cut short"));
             }
             length += Math.max(0, count);
-            if (length > maxBytes) {
+            if (length > limit.maxBytes) {
                 throw failing(tooLarge());
             } else if (count > 0 && timeLeft.get().isZero()) {
                 throw failing(late());
+            } else if (count > 0 && length > limit.usualBytes && length - count <= limit.usualBytes) {
+                limit.outgrown.run();
             }
             return count;
         }
@@ -84,8 +91,8 @@ record RequestBody(Context context, int maxBytes, RequestShare share, Supplier<D
     /** A body that is refused part of the way is read to its end and dropped, or its sender might never see the answer. */
     <T> T parse(Problem ifCutShort, Parser<T> parser) {
         long statedBytes = context.req().getContentLengthLong();
-        if (statedBytes > maxBytes) {
-            if (statedBytes <= 2L * maxBytes && context.header("Expect") == null) {
+        if (statedBytes > limit.maxBytes) {
+            if (statedBytes <= 2L * limit.maxBytes && context.header("Expect") == null) {
                 drop();
             }
             throw tooLarge();
@@ -139,7 +146,7 @@ record RequestBody(Context context, int maxBytes, RequestShare share, Supplier<D
     }
 
     private ProblemException tooLarge() {
-        return Problem.TOO_LARGE.because("this route takes a body of at most " + maxBytes + " bytes");
+        return Problem.TOO_LARGE.because("this route takes a body of at most " + limit.maxBytes + " bytes");
     }
 
     private static ProblemException late() {

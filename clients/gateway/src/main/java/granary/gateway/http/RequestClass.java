@@ -29,10 +29,10 @@ public enum RequestClass {
     ROUTING(Permission.ROUTE, 96, 2 << 20, 1 << 20),
     /** A payment that waits holds 15 KiB, and the answer with a full-size seal about twice that again. */
     SIGNING(Permission.PAY, 6144, 64 << 10, 64 << 10),
-    /** Operations whose stated length is more than that, which only a clearing needs. */
+    /** Operations that are longer than that, which only a clearing needs. */
     CLEARING(Permission.PAY, 24, 256 << 10, 2 << 20),
     SIGNING_DRAFTS(Permission.PAY, 24, 1 << 20, 2 << 20),
-    /** Bulks that state their length, and are short. Each waits for two blocks, so it takes many to keep the ledger busy. */
+    /** Short bulks. Each waits for two blocks, so it takes many to keep the ledger busy. */
     SMALL_BULK(Permission.PAY, 768, 64 << 10, 64 << 10),
     BULK(Permission.PAY, 12, 4 << 20, 4 << 20),
     FILES(Permission.PAY, 8, Pain001.MAX_BYTES, 4 << 20);

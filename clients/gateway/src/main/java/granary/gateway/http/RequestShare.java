@@ -14,9 +14,9 @@ import java.util.Set;
 public final class RequestShare implements AutoCloseable {
     private final String caller;
     private final MemoryBudget.Lease memory;
-    private final long baseBytes;
     private final OwnerPlaces waitingForOwners;
     private final Set<String> owners = new HashSet<>();
+    private long baseBytes;
     private long heldBytes;
     private long signedBytes;
 
@@ -32,6 +32,12 @@ public final class RequestShare implements AutoCloseable {
         boolean held = memory.tryResize(baseBytes + signedBytes + bytes);
         heldBytes = held ? bytes : heldBytes;
         return held;
+    }
+
+    /** Also holds this much from now on, because the request has proved to be of a larger class. */
+    void raiseBase(long bytes) {
+        baseBytes += bytes;
+        hold(heldBytes);
     }
 
     /** Also holds this much for the transactions that were signed last, or ends the request. */

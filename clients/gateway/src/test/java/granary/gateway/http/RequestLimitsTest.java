@@ -26,7 +26,7 @@ class RequestLimitsTest {
         long heldBytes = 0;
 
         for (RequestClass requests : RequestClass.values()) {
-            long bytes = requests.baseBytes + MemoryCosts.ofJson(requests.maxBodyBytes);
+            long bytes = requests.baseBytes + MemoryCosts.ofJson(requests.maxBodyBytes, Json.MAX_TOKENS);
             for (int place = 0; place < requests.atOnce; place++) {
                 heldBytes += budget.leaseFor("caller " + place).tryResize(bytes) ? bytes : 0;
             }
@@ -47,7 +47,7 @@ class RequestLimitsTest {
                 RequestClass.FILES.baseBytes
                         + MemoryCosts.ofPayingFile(new Pain001.Size(100_000, 1_000, 140 * 100_000, 0)),
                 RequestClass.BULK.baseBytes
-                        + MemoryCosts.ofJson(RequestClass.BULK.maxBodyBytes)
+                        + MemoryCosts.ofJson(RequestClass.BULK.maxBodyBytes, 20 * 10_000)
                         + MemoryCosts.ofPayments(10_000, 0),
                 RequestClass.STATEMENTS.baseBytes + 25_000 * MemoryCosts.ENTRY_BYTES)) {
             try (MemoryBudget.Lease lease = budget.leaseFor("modest")) {
