@@ -23,8 +23,8 @@ at an executor's rate. So the executors sign which of a page's accounts hold the
 | Walk the register's linked leaves | Every list, however short, downloads all 2 million accounts: 300 MB |
 | **Executors search, and f + 1 sign the same keys** | Chosen. It trusts just what a state root does, and needs no index |
 
-Only keys are signed, because balances change in every block and honest executors would rarely agree on them. If the keys differ too, the client names a floor just
-ahead, and each executor searches as it reaches it.
+Only keys are signed, because balances change in every block and honest executors would rarely agree on them. If the keys differ too, the client names a ledger time just
+ahead, and each executor searches as it reaches it. At first it named a height, which [failed for distant readers](bugs/B3271-a-far-reader-got-no-changing-list.md).
 
 ## Statements
 

@@ -2,6 +2,7 @@ package granary.client.read;
 
 import granary.client.peer.Backoff;
 import granary.client.peer.DecodedSize;
+import granary.client.peer.LedgerClock;
 import granary.client.peer.PeerHealth;
 import granary.client.peer.ResponseVerifier;
 import granary.protocol.crypto.CommitteeSignatures;
@@ -34,24 +35,29 @@ import java.util.function.Consumer;
  * as must sign a seal, since one of those is honest.
  *
  * <p>Honest executors differ only if they searched at different heights and the list changed in between. The query is
- * then asked again in a new round, with a floor that lies just ahead of them, so that each searches as it reaches that height.
+ * then asked again in a new round, with a ledger time that lies just ahead, so that each searches in the first block that has reached it.
+ * Earlier rounds stay open, since a liar's quick answer can begin a new round long before a distant honest one comes.
  */
 public final class AttestedKeysReader {
     /** The first wait before the executors that have not answered are asked again. */
     private static final long REPEAT_MILLIS = 1000;
 
-    /** Each round's floor lies one block further ahead of the executors than the last, up to this many. */
-    private static final int MAX_LEAD_BLOCKS = 16;
+    /** The second round's time lies this far ahead of the newest seal, and each later round's twice as far as the last. */
+    private static final long FIRST_LEAD_MILLIS = 250;
+    /** The greatest lead, which is the longest round trip that the ledger assumes. */
+    private static final long MAX_LEAD_MILLIS = 8000;
+    /** For so long after a lead was needed, a search begins with a round that has it too. */
+    private static final long LEAD_KEPT_MILLIS = 30_000;
+    /** The rounds of a search that stay open. So many outlast the greatest lead and a round trip. */
+    private static final int MAX_ROUNDS = 16;
 
     private static final class Call {
         final Consumer<Optional<AttestedKeys>> answer;
 
-        /** The latest round, and the one before, which a late answer may still complete. */
         final Deque<Round> rounds = new ArrayDeque<>();
 
         Clock.Timer deadline = Clock.Timer.NONE;
         Clock.Timer repeat = Clock.Timer.NONE;
-        int leadBlocks;
 
         Call(Consumer<Optional<AttestedKeys>> answer) {
             this.answer = answer;
@@ -61,10 +67,12 @@ public final class AttestedKeysReader {
     private static final class Round {
         final Call call;
         final ListRequest request;
+        final long leadMillis;
         final Map<NodeId, Long> heights = new TreeMap<>();
         final Map<Signable, SortedMap<Integer, Signature>> signatures = new HashMap<>();
 
-        Round(Call call, ListRequest request) {
+        Round(Call call, ListRequest request, long leadMillis) {
+            this.leadMillis = leadMillis;
             this.call = call;
             this.request = request;
         }
@@ -75,14 +83,23 @@ public final class AttestedKeysReader {
     private final Host host;
     private final ResponseVerifier responseVerifier;
     private final PeerHealth peerHealth;
+    private final LedgerClock ledger;
     private final Map<Long, Round> open = new TreeMap<>();
 
     /** By executor, the requests that it has not answered. A late answer to one of those is not held against it. */
     private final long[] owed;
 
     private long requests;
+    private long neededLeadMillis;
+    private long neededUntilMillis = Long.MIN_VALUE;
 
-    public AttestedKeysReader(Verifier verifier, Host host, ResponseVerifier responseVerifier, PeerHealth peerHealth) {
+    public AttestedKeysReader(
+            Verifier verifier,
+            Host host,
+            ResponseVerifier responseVerifier,
+            PeerHealth peerHealth,
+            LedgerClock ledger) {
+        this.ledger = ledger;
         this.verifier = verifier;
         this.host = host;
         this.responseVerifier = responseVerifier;
@@ -96,7 +113,10 @@ public final class AttestedKeysReader {
     void ask(ListQuery query, long timeoutMillis, Consumer<Optional<AttestedKeys>> answer) {
         var call = new Call(answer);
         call.deadline = host.clock().after(timeoutMillis, () -> end(call, Optional.empty()));
-        beginRound(call, query);
+        beginRound(call, query, 0);
+        if (host.clock().steadyMillis() < neededUntilMillis) {
+            beginRound(call, query, neededLeadMillis);
+        }
     }
 
     public void reply(NodeId executor, Listed reply) {
@@ -144,6 +164,10 @@ public final class AttestedKeysReader {
         signers.put(executor.index(), reply.signature());
         if (signers.size() >= executors.quorum()) {
             var attested = new AttestedKeys(round.request.query(), reply.answer(), CommitteeSignatures.of(signers));
+            if (round.leadMillis > 0) {
+                neededLeadMillis = round.leadMillis;
+                neededUntilMillis = host.clock().steadyMillis() + LEAD_KEPT_MILLIS;
+            }
             end(round.call, Optional.of(attested));
         } else if (round.heights.size() >= 2 * executors.quorum() - 1 && round.equals(round.call.rounds.getLast())) {
             beginRoundAfter(round);
@@ -152,20 +176,20 @@ public final class AttestedKeysReader {
 
     /** The height that a quorum claims to have reached is no higher than an honest executor's, whatever the others say. */
     private void beginRoundAfter(Round split) {
-        Call call = split.call;
         ListQuery query = split.request.query();
         long reached = split.heights.values().stream()
                 .sorted(Comparator.reverseOrder())
                 .toList()
                 .get(executors.quorum() - 1);
-        call.leadBlocks = Math.min(MAX_LEAD_BLOCKS, call.leadBlocks + 1);
-        beginRound(call, query.withFloor(Math.max(query.floorHeight(), reached) + call.leadBlocks));
+        long leadMillis = Math.clamp(2 * split.leadMillis, FIRST_LEAD_MILLIS, MAX_LEAD_MILLIS);
+        beginRound(split.call, query.withFloor(Math.max(query.floorHeight(), reached)), leadMillis);
     }
 
-    private void beginRound(Call call, ListQuery query) {
-        long sinceMillis = host.clock().wallMillis() - VerifiedReader.MAX_SEAL_AGE_MILLIS;
-        var round = new Round(call, new ListRequest(requests++, query, sinceMillis));
-        if (call.rounds.size() == 2) {
+    private void beginRound(Call call, ListQuery query, long leadMillis) {
+        long freshMillis = host.clock().wallMillis() - VerifiedReader.MAX_SEAL_AGE_MILLIS;
+        long sinceMillis = leadMillis == 0 ? freshMillis : Math.max(freshMillis, ledger.estimateMillis() + leadMillis);
+        var round = new Round(call, new ListRequest(requests++, query, sinceMillis), leadMillis);
+        if (call.rounds.size() == MAX_ROUNDS) {
             open.remove(call.rounds.removeFirst().request.request());
         }
         call.rounds.addLast(round);
@@ -176,13 +200,14 @@ public final class AttestedKeysReader {
 
     private void sendToAll(Round round, int tries) {
         executors.nodes().forEach(executor -> send(round, executor));
-        round.call.repeat = host.clock().after(Backoff.millisAfter(REPEAT_MILLIS, tries), () -> {
-            if (round.heights.size() >= executors.quorum()) {
-                beginRoundAfter(round);
-            } else {
-                sendToAll(round, tries + 1);
-            }
-        });
+        round.call.repeat = host.clock()
+                .after((tries == 0 ? round.leadMillis : 0) + Backoff.millisAfter(REPEAT_MILLIS, tries), () -> {
+                    if (round.heights.size() >= executors.quorum()) {
+                        beginRoundAfter(round);
+                    } else {
+                        sendToAll(round, tries + 1);
+                    }
+                });
     }
 
     private void send(Round round, NodeId executor) {

@@ -52,7 +52,7 @@ public final class Readers {
         feeds = new FeedPageReader(verifier, host, responseVerifier, floor, indexers);
         present = new PresentHeight(epoch, host.clock(), host.network(), floor, reads::fetchSeal);
         refusals = new RefusalReader(epoch, host);
-        attestedKeys = new AttestedKeysReader(verifier, host, responseVerifier, peerHealth);
+        attestedKeys = new AttestedKeysReader(verifier, host, responseVerifier, peerHealth, ledger);
         lists = new ListReader(verifier, host, responseVerifier, floor, attestedKeys, keyLogServers, indexers);
         statements = new StatementAssembler(verifier, host.clock(), responseVerifier, indexers, lookups);
     }

@@ -18,9 +18,9 @@ import java.util.HashSet;
 import java.util.Set;
 
 /**
- * Searches the register for the keys of lists, and signs what it finds. A request waits for its floor and is then
+ * Searches the register for the keys of lists, and signs what it finds. A request waits for its floor and its time, and is then
  * answered at once if its member's rate allows, so a client can have all executors search at one height by naming a
- * floor that lies just ahead. A request beyond the quota is dropped, and its client repeats it.
+ * time that lies just ahead. A request beyond the quota is dropped, and its client repeats it.
  */
 final class ListServer {
     /** This rate, in accounts read, is for all members together, and takes about a fifth of the machine's thread. */
@@ -39,7 +39,7 @@ final class ListServer {
     private static final int REQUEST_SIZE = 256;
 
     /** A request is dropped after this long, because its client has repeated it or given up by then. */
-    private static final long TIMEOUT_MILLIS = 10_000;
+    private static final long TIMEOUT_MILLIS = 15_000;
 
     private record Name(ClientId client, long request) {}
 

@@ -47,10 +47,14 @@ final class ListsClient {
     }
 
     ListPage page(Selection selection, RecordKey cursor, int limit) {
+        return page(selection, cursor, limit, Simulation.TIMEOUT_MILLIS);
+    }
+
+    ListPage page(Selection selection, RecordKey cursor, int limit, long timeoutMillis) {
         long floor = process.machine().floor();
         var answer = new CompletableFuture<Optional<ListPage>>();
-        process.run(() -> process.machine()
-                .list(new ListQuery(selection, cursor, limit, 0), Simulation.TIMEOUT_MILLIS, answer::complete));
+        process.run(() ->
+                process.machine().list(new ListQuery(selection, cursor, limit, 0), timeoutMillis, answer::complete));
         ListPage page = LayoutReader.decode(ledger.await(answer).orElseThrow().encode(), ListPage::read);
 
         Function<Long, List<RegisterRecord>> truthAt = height -> model.all(height).stream()
