@@ -31,8 +31,13 @@ final class BlockSource implements PacedRequests.Sender {
 
     @Override
     public void sendToNext(Message request, Predicate<Message> isAnswer, CompletableFuture<Message> answer) {
-        var pending = new PendingRequest(nodes.next(), request, isAnswer, answer);
-        requester.post(machine -> machine.ask(pending));
+        among(nodes).sendToNext(request, isAnswer, answer);
+    }
+
+    /** Returns a sender that uses the same links, and has turns of its own. */
+    PacedRequests.Sender among(RoundRobin turns) {
+        return (request, isAnswer, answer) -> requester.post(machine -> machine.ask(
+                new PendingRequest(turns.next(machine.host.network()::isConnected), request, isAnswer, answer)));
     }
 
     void close() {

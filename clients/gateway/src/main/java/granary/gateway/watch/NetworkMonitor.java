@@ -67,7 +67,8 @@ public final class NetworkMonitor {
                 new RoundRobin(sources, statusPoller::seemsToWork));
         batches = new BatchSource(runtime, directory, clientKey);
         var queries = new NodeQueries(operator, verifier);
-        explorer = new ChainExplorer(queries, chain, new SegmentSearch(verifier, new PacedRequests(blocks)), batches);
+        explorer =
+                new ChainExplorer(queries, chain, new SegmentSearch(verifier, new PacedRequests(forAnyAge())), batches);
 
         repeat(NodeStatusPoller.PERIOD, statusPoller::call);
         var sampler = new LatencySampler(verifier, batches, chain);
@@ -133,6 +134,16 @@ public final class NetworkMonitor {
                         e);
             }
         });
+    }
+
+    private PacedRequests.Sender forAnyAge() {
+        PacedRequests.Sender orderers =
+                blocks.among(new RoundRobin(epoch.ordering().nodes(), statusPoller::seemsToWork));
+        return StripeReader.prunableAfterMillis(epoch).isEmpty()
+                ? orderers
+                : new ArchiversFirst(
+                        blocks.among(new RoundRobin(OldTransactions.archiversOf(epoch), statusPoller::seemsToWork)),
+                        orderers);
     }
 
     /** Once orderers may have pruned, every other turn goes to an archiver. */

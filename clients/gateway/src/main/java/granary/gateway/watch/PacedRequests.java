@@ -29,7 +29,7 @@ final class PacedRequests implements SegmentSearch.Orderers {
     private final Duration turn;
     private CompletableFuture<Message> answer = new CompletableFuture<>();
     private @Nullable ChainMessage open;
-    private long openedMillis;
+    private volatile long answeredSendingMillis;
     private long nextMillis = Long.MIN_VALUE;
     private long waitMillis = LEAST_WAIT_MILLIS;
     private int unanswered;
@@ -52,20 +52,31 @@ final class PacedRequests implements SegmentSearch.Orderers {
             answer.cancel(false);
             answer = new CompletableFuture<>();
             open = request;
-            openedMillis = nowMillis;
         }
         if (!answer.isDone() && nowMillis >= nextMillis) {
             nextMillis = nowMillis + Backoff.millisAfter(waitMillis, unanswered++);
-            sender.sendToNext(request, isAnswer, answer);
+            send(request, isAnswer, nowMillis);
         }
         Optional<Message> found = OptionalReplies.await(answer.copy().orTimeout(turn.toNanos(), TimeUnit.NANOSECONDS));
         if (found.isPresent()) {
-            waitMillis =
-                    Math.clamp(2 * (clockMillis.getAsLong() - openedMillis), LEAST_WAIT_MILLIS, Backoff.MAX_MILLIS);
+            waitMillis = Math.clamp(
+                    2 * (clockMillis.getAsLong() - answeredSendingMillis), LEAST_WAIT_MILLIS, Backoff.MAX_MILLIS);
             open = null;
             nextMillis = Long.MIN_VALUE;
             unanswered = 0;
         }
         return found;
+    }
+
+    /** Each sending has a future of its own, so that the turns of silent nodes do not count as the time that the answer took. */
+    private void send(ChainMessage request, Predicate<Message> isAnswer, long nowMillis) {
+        CompletableFuture<Message> ofAny = answer;
+        var ofThis = new CompletableFuture<Message>();
+        var _ = ofThis.thenAccept(message -> {
+            answeredSendingMillis = nowMillis;
+            ofAny.complete(message);
+        });
+        var _ = ofAny.whenComplete((_, _) -> ofThis.cancel(false));
+        sender.sendToNext(request, isAnswer, ofThis);
     }
 }

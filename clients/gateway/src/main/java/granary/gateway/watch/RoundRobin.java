@@ -25,10 +25,14 @@ final class RoundRobin {
         place = ThreadLocalRandom.current().nextInt(candidates.get().size());
     }
 
-    synchronized NodeId next() {
+    NodeId next() {
+        return next(_ -> true);
+    }
+
+    synchronized NodeId next(Predicate<NodeId> isReachable) {
         List<NodeId> nodes = candidates.get();
         for (int step = 1; step <= nodes.size(); step++) {
-            if (seemsToWork.test(nodes.get((place + step) % nodes.size()))) {
+            if (seemsToWork.and(isReachable).test(nodes.get((place + step) % nodes.size()))) {
                 return advance(nodes, step);
             }
         }

@@ -44,16 +44,46 @@ class PacedRequestsTest {
         }
     }
 
+    /** B3250. */
+    @Test
+    void silentTurnsDoNotLengthenLaterWaits() throws InterruptedException {
+        assertEachComesWithin(700 + STEP_MILLIS, over(STEP_MILLIS, request -> request % 2 == 1));
+    }
+
+    /** B3250. An explorer has 20 s. */
+    @Test
+    void aPrunedBlockComesFromTheOneArchiverOfFiveThatAnswers() throws InterruptedException {
+        var sender = new ArchiversFirst(sender(STEP_MILLIS, request -> request % 5 == 4), (_, _, _) -> {});
+
+        assertEachComesWithin(6000, new PacedRequests(sender, () -> nowMillis, Duration.ZERO));
+    }
+
+    @Test
+    void aRecentBlockComesFromAnOrdererIfNoArchiverAnswers() throws InterruptedException {
+        var sender = new ArchiversFirst((_, _, _) -> {}, sender(STEP_MILLIS, _ -> true));
+
+        assertEachComesWithin(700 + STEP_MILLIS, new PacedRequests(sender, () -> nowMillis, Duration.ZERO));
+    }
+
+    private void assertEachComesWithin(long millis, PacedRequests requests) throws InterruptedException {
+        for (int height = 1; height <= 20; height++) {
+            long beganMillis = nowMillis;
+            fetch(requests, height);
+            assertThat(nowMillis - beganMillis).isLessThanOrEqualTo(millis);
+        }
+    }
+
     private PacedRequests over(long millisEach, IntPredicate isAnswered) {
-        return new PacedRequests(
-                (request, _, answer) -> {
-                    if (isAnswered.test(sent++)) {
-                        freeMillis = Math.max(freeMillis, nowMillis) + millisEach;
-                        link.add(new Underway(freeMillis, request, answer));
-                    }
-                },
-                () -> nowMillis,
-                Duration.ZERO);
+        return new PacedRequests(sender(millisEach, isAnswered), () -> nowMillis, Duration.ZERO);
+    }
+
+    private PacedRequests.Sender sender(long millisEach, IntPredicate isAnswered) {
+        return (request, _, answer) -> {
+            if (isAnswered.test(sent++)) {
+                freeMillis = Math.max(freeMillis, nowMillis) + millisEach;
+                link.add(new Underway(freeMillis, request, answer));
+            }
+        };
     }
 
     private void fetch(PacedRequests requests, long height) throws InterruptedException {
