@@ -271,7 +271,11 @@ public final class LocalAmendment {
         DirectoryFile.write(home.directoryFile(), pending);
         home.configure(
                 true,
-                network.plan().indexed() ? IndexMode.suggestedFor(newcomer.seat(), pending.epoch()) : IndexMode.OFF);
+                network.plan().indexed()
+                        ? IndexMode.suggestedFor(
+                                newcomer.seat(),
+                                pending.amendment().orElseThrow().terms())
+                        : IndexMode.OFF);
         KeyFile.create(home.files().keyFile(), seed);
         Folders.sync(home.dir());
     }

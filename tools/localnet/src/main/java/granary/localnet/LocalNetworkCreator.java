@@ -103,7 +103,8 @@ final class LocalNetworkCreator {
             Files.createDirectories(networkFolder.home(node));
             KeyFile.create(files.keyFile(), keys.nodeSeed(node));
             boolean indexer = plan.indexed() && node.layer() == Layer.EXECUTION;
-            networkFolder.configure(node, true, indexer ? IndexMode.suggestedFor(node, genesis) : IndexMode.OFF);
+            networkFolder.configure(
+                    node, true, indexer ? IndexMode.suggestedFor(node, genesis.terms()) : IndexMode.OFF);
         } catch (IOException e) {
             throw new SetupException("cannot create " + node + ": " + e, e);
         }

@@ -1,10 +1,10 @@
 package granary.execution.index;
 
 import granary.protocol.codec.MalformedException;
-import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Pruning;
+import granary.protocol.genesis.Terms;
 import java.util.Locale;
 import java.util.stream.Stream;
 
@@ -25,10 +25,10 @@ public enum IndexMode {
      * Every executor of the smallest network keeps the index, so that one can be spared. In a larger network f + 1
      * executors keep it, spread evenly. In a network that prunes, the archivers do.
      */
-    public static IndexMode suggestedFor(NodeId node, Epoch epoch) {
-        Pruning pruning = epoch.terms().pruning();
+    public static IndexMode suggestedFor(NodeId node, Terms terms) {
+        Pruning pruning = terms.pruning();
         boolean keeps =
-                pruning.prunes() ? pruning.keepsAll(node) : epoch.execution().faults() <= 1 || node.index() % 3 == 0;
+                pruning.prunes() ? pruning.keepsAll(node) : terms.execution().faults() <= 1 || node.index() % 3 == 0;
         return node.layer() == Layer.EXECUTION && keeps ? KEEP : OFF;
     }
 

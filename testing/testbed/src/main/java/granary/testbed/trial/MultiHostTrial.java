@@ -170,7 +170,7 @@ public final class MultiHostTrial {
         NodeFiles files = networkFolder.files(node);
         KeyFile.create(files.keyFile(), nodeKeys.nodeSeed(node));
         files.create(genesis, node);
-        networkFolder.configure(node, sharedMachine, IndexMode.suggestedFor(node, genesis));
+        networkFolder.configure(node, sharedMachine, IndexMode.suggestedFor(node, genesis.terms()));
     }
 
     private TrialHost hostOf(NodeId node) {

@@ -58,7 +58,7 @@ public final class NodeFolder {
         genesis = owner.genesis();
         directory = DirectorySource.besideGenesis(genesis, owner.genesisFile()).directory();
         Terms terms = chosen.apply(directory);
-        indexing = IndexMode.suggestedFor(node, directory.epoch());
+        indexing = IndexMode.suggestedFor(node, terms);
         int member = owner.memberNumber();
         List<NodeId> own = terms.seated().stream()
                 .filter(seat -> terms.seat(seat).member() == member)
