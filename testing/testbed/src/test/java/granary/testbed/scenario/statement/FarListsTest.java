@@ -11,6 +11,7 @@ import granary.protocol.transaction.Operation;
 import granary.testbed.sim.SimNode;
 import granary.testbed.sim.SimWorld;
 import granary.testbed.sim.ledger.Simulation;
+import granary.testkit.Slow;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +19,7 @@ import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 /** B3270 and B3271. The reader's messages take up to the 4 s that the ledger assumes, and holds are placed in every block. */
+@Slow
 class FarListsTest {
     private static final long TIMEOUT_MILLIS = 60_000;
     private static final Selection UNCHANGING = new Selection.AccountsOf(2);
