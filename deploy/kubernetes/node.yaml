@@ -10,6 +10,8 @@ data:
     mark = "/var/lib/granary/mark"
     listen = "0.0.0.0:7100"
     metrics = "0.0.0.0:13100"
+    # Only an executor heeds this. Write "off" if its own folder's node.toml did.
+    index = "keep"
 ---
 # The node's name and port in genesis must lead here.
 apiVersion: v1
@@ -31,6 +33,8 @@ metadata: {name: ordering-0}
 spec:
   # One key runs in one place. Never raise this, and never force the deletion of a pod whose machine may still run.
   replicas: 1
+  # Otherwise a new image or more memory never reaches a pod that is not ready.
+  podManagementPolicy: Parallel
   serviceName: ordering-0
   selector:
     matchLabels: {app: ordering-0}
@@ -53,7 +57,7 @@ spec:
             allowPrivilegeEscalation: false
             capabilities: {drop: [ALL]}
           args: [node, run, --config, /etc/granary/node.toml]
-          # An executor needs more. See "Sizing" in docs/operations.md.
+          # An executor needs more, and so does any node above the standard capacity. See "Sizing" in docs/operations.md.
           resources:
             requests: {cpu: "2", memory: 2Gi}
             limits: {memory: 2Gi}

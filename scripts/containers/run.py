@@ -7,6 +7,7 @@ Usage: run RELEASE FIRST_PORT, in the folder of scripts/smoke-release, while the
 
 import json
 import os
+import re
 import secrets
 import shutil
 import ssl
@@ -48,12 +49,24 @@ def new_cluster() -> Cluster:
     return Cluster(folder, image, ssl.create_default_context(cafile="tls.crt"))
 
 
+def printed_pipe() -> str:
+    (pipe,) = re.findall(rf"^\(cd {NODES[0]} && (.*)\) \|$", (RELEASE / "docs/containers.md").read_text(), re.MULTILINE)
+    return str(pipe)
+
+
+def check_moved(nodes: list[Pod]) -> None:
+    for node in nodes:
+        metrics = urllib.request.urlopen(f"http://127.0.0.1:{node.ports['metrics']}/metrics").read().decode()
+        assert not re.search(r"^granary_disk_losses_total [1-9]", metrics, re.MULTILINE), f"{node.name} counts its move as a loss"
+        assert ("granary_index_height" in metrics) == node.name.startswith("execution"), f"{node.name} has the wrong setting for its index"
+
+
 def move_in(cluster: Cluster, node: str, port: int) -> Pod:
     cluster.apply(manifest("node-volumes.yaml", node))
     importer = Pod(cluster, f"{node}-import", cluster.objects["Pod", f"{node}-import"]["spec"])
     importer.start()
     try:
-        archive = subprocess.check_output("find data mark -mindepth 1 -prune | tar -c -T -", shell=True, cwd=node)
+        archive = subprocess.check_output(printed_pipe(), shell=True, cwd=node)
         subprocess.run(importer.inside("tar", "-x", "-C", "/var/lib/granary"), input=archive, check=True)
     finally:
         importer.kill()
@@ -116,6 +129,7 @@ def check(cluster: Cluster, cleanup: ExitStack) -> None:
     before = int(call(first, token, "/v1/accounts/0")["balance"])
     paid = pay(first, token, "one")
     assert pay(second, token, "one") == paid
+    check_moved(nodes)
 
     for pod in (nodes[0], first):
         pod.kill()
