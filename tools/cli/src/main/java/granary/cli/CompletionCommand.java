@@ -2,6 +2,7 @@ package granary.cli;
 
 import granary.cli.terminal.BaseCommand;
 import granary.cli.terminal.ExitCode;
+import granary.localnet.CommandName;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import picocli.AutoComplete;
@@ -13,7 +14,7 @@ import picocli.CommandLine.Spec;
 @Command(
         name = "completion",
         description = "Print the script with which bash and zsh complete these commands.",
-        footer = "%nFor this shell, or in ~/.bashrc or ~/.zshrc:%n  source <(./granary completion)")
+        footer = "%nFor this shell, or in ~/.bashrc or ~/.zshrc:%n  source <(" + CommandName.IN_HELP + " completion)")
 final class CompletionCommand extends BaseCommand implements Callable<Integer> {
 
     @Spec

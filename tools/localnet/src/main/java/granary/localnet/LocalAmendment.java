@@ -110,7 +110,8 @@ public final class LocalAmendment {
                 throw new SetupException("another command is amending the ledger in " + folder.dir());
             }
             roster.learn(NewestDirectory.askedOf(network.operator(), ANSWER_TIME)
-                    .orElseThrow(() -> new TimeoutException("no node answers. ./granary up resumes the ledger")));
+                    .orElseThrow(() ->
+                            new TimeoutException("no node answers. " + CommandName.TYPED + " up resumes the ledger")));
             MemberChange participants = members.after(network.epoch(), network.keys());
             var seeds = new LinkedHashMap<Newcomer, byte[]>();
             var seats = new TreeMap<NodeId, Seat>();

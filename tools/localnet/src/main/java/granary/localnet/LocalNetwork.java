@@ -143,7 +143,8 @@ public final class LocalNetwork implements AutoCloseable {
     public static LocalNetwork openUnchanged(Path dir) {
         var networkFolder = new NetworkFolder(dir);
         if (!networkFolder.holdsNetwork()) {
-            throw new SetupException("there is no ledger in " + networkFolder.dir() + "; ./granary up creates one");
+            throw new SetupException(
+                    "there is no ledger in " + networkFolder.dir() + "; " + CommandName.TYPED + " up creates one");
         }
         try {
             return new LocalNetwork(networkFolder, GenesisFile.read(networkFolder.genesis()), PortRange::of);
@@ -174,8 +175,9 @@ public final class LocalNetwork implements AutoCloseable {
     private LocalNetwork requireThisRelease() {
         if (status().stream().anyMatch(report -> report.state().equals(NodeReport.OTHER_RELEASE))) {
             close();
-            throw new SetupException("the nodes in " + dir() + " run " + OtherReleases.IN_WORDS
-                    + ". Stop them with ./granary down, and then ./granary up resumes the ledger with this one");
+            throw new SetupException(
+                    "the nodes in " + dir() + " run " + OtherReleases.IN_WORDS + ". Stop them with " + CommandName.TYPED
+                            + " down, and then " + CommandName.TYPED + " up resumes the ledger with this one");
         }
         return this;
     }
@@ -307,7 +309,7 @@ public final class LocalNetwork implements AutoCloseable {
         }
         if (epoch().seat(node).isVacant()) {
             throw new SetupException(
-                    "the seat %s is vacant. ./granary amend --replace %s fills it".formatted(node, node));
+                    "the seat %s is vacant. %s amend --replace %s fills it".formatted(node, CommandName.TYPED, node));
         }
         if (isElsewhere(node)) {
             throw new SetupException(node + " runs on " + genesis.seat(node).host() + ", from another folder");

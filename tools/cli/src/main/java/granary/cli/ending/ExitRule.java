@@ -3,6 +3,7 @@ package granary.cli.ending;
 import granary.cli.ending.CommandFailure.Kind;
 import granary.cli.terminal.CommonOptions;
 import granary.cli.terminal.ExitCode;
+import granary.localnet.CommandName;
 import granary.protocol.genesis.InactiveVersionException;
 import granary.protocol.genesis.OtherProtocolException;
 import granary.protocol.genesis.ReleaseTooOldException;
@@ -82,7 +83,15 @@ public final class ExitRule {
         } else {
             command.getErr().println("granary: " + failure.error());
             UnmatchedArgumentException.printSuggestions(problem, command.getErr());
-            command.getErr().println("See: ./" + command.getCommandSpec().qualifiedName() + " --help");
+            command.getErr()
+                    .println("See: " + CommandName.TYPED
+                            + command.getCommandSpec()
+                                    .qualifiedName()
+                                    .substring(command.getCommandSpec()
+                                            .root()
+                                            .name()
+                                            .length())
+                            + " --help");
         }
         List<CommandLine> reached = legible.asCommandLineList();
         // A mistyped command may be any of its group, but a name needs a word of its own.

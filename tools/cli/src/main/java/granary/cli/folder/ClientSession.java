@@ -9,6 +9,7 @@ import granary.client.keys.KeyProgress;
 import granary.client.keys.PaymentKeys;
 import granary.client.trade.ProofBundle;
 import granary.client.trade.TradeException;
+import granary.localnet.CommandName;
 import granary.member.ceremony.MemberFolder;
 import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.InactiveVersionException;
@@ -92,8 +93,8 @@ public final class ClientSession implements AutoCloseable {
     /** Returns advice for the user about why the ledger may not have answered. */
     public static String advice(LedgerAccess ledger) {
         return ledger.epoch().nodes().stream().noneMatch(ledger::mayBeRunning)
-                ? "The ledger is not running; ./granary up resumes it."
-                : "./granary status shows whether each layer has its quorum."
+                ? "The ledger is not running; " + CommandName.TYPED + " up resumes it."
+                : CommandName.TYPED + " status shows whether each layer has its quorum."
                         + (ledger instanceof MemberLedgerAccess
                                 ? " No node answers a key that a charter has taken away."
                                 : "");

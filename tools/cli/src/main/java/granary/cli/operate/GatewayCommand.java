@@ -11,6 +11,7 @@ import granary.files.settings.HostAndPort;
 import granary.gateway.Credentials;
 import granary.gateway.Gateway;
 import granary.gateway.GatewayConfig;
+import granary.localnet.CommandName;
 import granary.localnet.LocalGateway;
 import granary.localnet.LocalNetwork;
 import granary.member.ceremony.MemberFolder;
@@ -57,7 +58,7 @@ public final class GatewayCommand extends BaseCommand {
         return url(dir).map(url -> gateway.process().isPresent()
                 ? "The gateway and its console are at %s. Its token is in %s."
                         .formatted(url, GatewayConfig.of(dir).tokenFile())
-                : "The gateway is not running. ./granary gateway start starts it.");
+                : "The gateway is not running. " + CommandName.TYPED + " gateway start starts it.");
     }
 
     private static Optional<String> url(Path dir) {
@@ -131,8 +132,8 @@ public final class GatewayCommand extends BaseCommand {
         @Override
         public Integer call() {
             if (!LocalNetwork.exists(common.dir()) || MemberFolder.exists(common.dir())) {
-                throw new SetupException("there is no local network in " + common.dir()
-                        + ". ./granary up creates one, and a member's own gateway is started with: gateway run");
+                throw new SetupException("there is no local network in " + common.dir() + ". " + CommandName.TYPED
+                        + " up creates one, and a member's own gateway is started with: gateway run");
             }
             var gateway = new LocalGateway(common.dir());
             gateway.start();

@@ -139,9 +139,8 @@ final class StartupWatcher {
     }
 
     static SetupException failureOf(LocalNetwork network, NodeId node) {
-        return new SetupException(
-                "%s did not start: %s%nIts log is %s. Other nodes are left running until ./granary down."
-                        .formatted(node, network.lastLogLine(node), network.logFile(node)));
+        return new SetupException("%s did not start: %s%nIts log is %s. Other nodes are left running until 'down'."
+                .formatted(node, network.lastLogLine(node), network.logFile(node)));
     }
 
     private static String count(FaultMargin margin) {

@@ -3,6 +3,7 @@ package granary.cli.operate;
 import granary.cli.folder.LedgerAccess;
 import granary.cli.terminal.BaseCommand;
 import granary.cli.terminal.ExitCode;
+import granary.localnet.CommandName;
 import granary.localnet.NodeReport;
 import granary.member.ceremony.GenesisSummary;
 import granary.protocol.genesis.FaultMargin;
@@ -203,7 +204,7 @@ public final class StatusCommand extends BaseCommand implements Callable<Integer
     private String forPeople(
             LedgerAccess network, List<NodeReport> reports, NetworkOverview overview, EpochChange change) {
         if (reports.stream().allMatch(NodeReport::isStopped)) {
-            return "The ledger in " + network.dir() + " is not running. ./granary up resumes it.";
+            return "The ledger in " + network.dir() + " is not running. " + CommandName.TYPED + " up resumes it.";
         }
         var nodes = new NodeList(overview, reports);
         var lines = new ArrayList<String>();

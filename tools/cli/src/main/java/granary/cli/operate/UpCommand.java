@@ -5,6 +5,7 @@ import granary.cli.terminal.BaseCommand;
 import granary.cli.terminal.ExitCode;
 import granary.cli.terminal.TermsOptions;
 import granary.client.answer.Answer;
+import granary.localnet.CommandName;
 import granary.localnet.LocalGateway;
 import granary.localnet.LocalNetwork;
 import granary.localnet.NetworkPlan;
@@ -118,8 +119,8 @@ public final class UpCommand extends BaseCommand implements Callable<Integer> {
         String why = "too many orderers have lost their data or vote marks";
         common.print(
                 Map.of("error", why),
-                "The nodes are running, but %s. If those are gone, run:%n%n  ./granary amend --recover%s"
-                        .formatted(why, dirOption()));
+                "The nodes are running, but %s. If those are gone, run:%n%n  %s amend --recover%s"
+                        .formatted(why, CommandName.TYPED, dirOption()));
         return ExitCode.UNKNOWN;
     }
 
@@ -195,7 +196,7 @@ public final class UpCommand extends BaseCommand implements Callable<Integer> {
             return ExitCode.DONE;
         }
         String news = "The nodes are running, but the outcome of a first transfer is " + first + ".";
-        common.print(json, news + margins + "./granary status says what each node is waiting for.");
+        common.print(json, news + margins + CommandName.TYPED + " status says what each node is waiting for.");
         return ExitCode.UNKNOWN;
     }
 
@@ -205,14 +206,14 @@ public final class UpCommand extends BaseCommand implements Callable<Integer> {
                 .orElse(Path.of(".granary"))
                 .resolve(network.genesisFile().getFileName());
         return """
-                Accounts 0 to %d each opened with %,d. Try:
+                Accounts 0 to %1$d each opened with %2$,d. Try:
 
-                  ./granary transfer%s --from 1 --to 2 --amount 500 --receipt receipt.json
-                  ./granary balance%s 2
-                  ./granary verify receipt.json --genesis %s
-                  ./granary status%s
-                  ./granary down%s
+                  %3$s transfer%4$s --from 1 --to 2 --amount 500 --receipt receipt.json
+                  %3$s balance%4$s 2
+                  %3$s verify receipt.json --genesis %5$s
+                  %3$s status%4$s
+                  %3$s down%4$s
                 """.formatted(
-                        network.plan().accounts() - 1, network.plan().openingBalance(), dir, dir, genesis, dir, dir);
+                network.plan().accounts() - 1, network.plan().openingBalance(), CommandName.TYPED, dir, genesis);
     }
 }
