@@ -1,5 +1,6 @@
 package granary.client.keys;
 
+import granary.protocol.codec.Encodable;
 import granary.protocol.keys.Fingerprint;
 import granary.protocol.keys.PaymentKey;
 import granary.protocol.transaction.Operation;
@@ -17,8 +18,30 @@ public record ApplicationKeys(PaymentSecret secret) {
     }
 
     public Fingerprint request(long origin, List<Operation> operations, String reference) {
+        return fingerprint(
+                origin, operations.stream().map(ApplicationKeys::asked).toList(), reference);
+    }
+
+    /** Returns the fingerprint that release 0.5 stored, which covers the evidence of each return too. */
+    Fingerprint requestWithEvidence(long origin, List<Operation> operations, String reference) {
+        return fingerprint(origin, operations, reference);
+    }
+
+    private Fingerprint fingerprint(long origin, List<? extends Encodable> operations, String reference) {
         return secret.fingerprint(
                 KIND,
                 out -> out.i64(origin).u8(operations.size()).each(operations).text(reference));
+    }
+
+    /** A return's evidence has the newest seal, and so differs from one try to the next. No operation has the tag 0. */
+    private static Encodable asked(Operation operation) {
+        return operation instanceof Operation.Return back
+                ? out -> out.u8(0)
+                        .i64(back.from())
+                        .i64(back.to())
+                        .i64(back.amount())
+                        .put(back.payment())
+                        .i64(back.sequence())
+                : operation;
     }
 }

@@ -28,6 +28,7 @@ public final class KeyedPayer implements AutoCloseable {
     private final Genesis genesis;
     private final PaymentKeys keys;
     private final ApplicationKeys names;
+    private final StoredReturns storedReturns;
 
     /** Thrown if a key was first used for another request. That one may have paid. */
     public static final class KeyReusedException extends RuntimeException {
@@ -39,7 +40,8 @@ public final class KeyedPayer implements AutoCloseable {
         }
     }
 
-    KeyedPayer(Path cacheFolder, KeyLedger ledger, Claimant claimant) {
+    KeyedPayer(Path cacheFolder, KeyLedger ledger, StoredReturns storedReturns, Claimant claimant) {
+        this.storedReturns = storedReturns;
         genesis = claimant.genesis();
         names = new ApplicationKeys(claimant.secret());
         keys = PaymentKeys.open(cacheFolder, ledger, claimant);
@@ -60,7 +62,10 @@ public final class KeyedPayer implements AutoCloseable {
             Signer memberKey,
             PaymentSecret secret) {
         return new KeyedPayer(
-                cacheFolder, KeyLedger.of(client), new Claimant(genesis, member, memberKey, secret, KeyLog.REQUESTS));
+                cacheFolder,
+                KeyLedger.of(client),
+                StoredReturns.of(client),
+                new Claimant(genesis, member, memberKey, secret, KeyLog.REQUESTS));
     }
 
     public KeyAnswer transfer(
@@ -96,7 +101,9 @@ public final class KeyedPayer implements AutoCloseable {
                 .getFirst());
         if (answer instanceof KeyAnswer.Used used
                 && !used.use().note()
-                && !used.use().fingerprint().equals(request)) {
+                && !used.use().fingerprint().equals(request)
+                && !used.use().fingerprint().equals(names.requestWithEvidence(origin, operations, reference))
+                && !storedReturns.wereMadeBy(used.use(), origin, operations, reference, timeLeft)) {
             throw new KeyReusedException(key, used.use());
         }
         return answer;

@@ -284,7 +284,7 @@ class PaymentKeysTest {
         var released = new CompletableFuture<Boolean>();
         var transfer = new Operation.Transfer(0, 1, 500);
         var claimant = new Claimant(GENESIS, 0, stalling(MEMBER, released), SECRET, KeyLog.REQUESTS);
-        try (var payer = new KeyedPayer(folder, ledger, claimant)) {
+        try (var payer = new KeyedPayer(folder, ledger, new StoredReturns((_, _, _) -> List.of()), claimant)) {
             assertThat(payer.find("a", Duration.ofMinutes(2))).isEmpty();
             for (Signer farmer : List.of(FARMER, stalling(FARMER, released))) {
                 assertThat(later(() -> payer.transfer("a", transfer, "", farmer, Duration.ofMillis(200))))
@@ -508,8 +508,8 @@ class PaymentKeysTest {
     void anApplicationPaysOnceForAKeyAndCanCancelAnother() {
         var transfer = new Operation.Transfer(0, 1, 500);
         Duration timeout = Duration.ofMinutes(2);
-        try (var one = new KeyedPayer(folder, ledger, CLAIMANT);
-                var other = new KeyedPayer(folder, ledger, CLAIMANT)) {
+        try (var one = new KeyedPayer(folder, ledger, new StoredReturns((_, _, _) -> List.of()), CLAIMANT);
+                var other = new KeyedPayer(folder, ledger, new StoredReturns((_, _, _) -> List.of()), CLAIMANT)) {
             assertThat(other.find("a", timeout)).isEmpty();
             var paid = (KeyAnswer.Used) one.transfer("a", transfer, "wheat", FARMER, timeout);
             other.cancel("b", timeout);
