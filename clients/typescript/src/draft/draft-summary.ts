@@ -2,6 +2,7 @@ import type { Hex } from '../codec/bytes.ts';
 import { instant } from '../codec/instant.ts';
 import { memberOfAsset } from '../ledger/asset.ts';
 import { windowOf } from '../ledger/id.ts';
+import { nameOfTicket } from '../ledger/ticket.ts';
 import { isHistoric } from '../proof/seal.ts';
 import type { Draft } from './draft.ts';
 import { goodsInWords, memberName, sentenceOf } from './operation-descriptions.ts';
@@ -49,12 +50,13 @@ export function plainWords(draft: Draft, yours: readonly Hex[] = []): DraftSumma
 
 function headingOf({ body, origin }: Draft): string {
   return body.ticket
-    ? `Draft ${body.id} of ${origin.name}. It may run under another id, so ask for its outcome with this file.`
+    ? `Draft ${body.id} of ${origin.name}. It may run under another id, so ask for its outcome with this file.\n` +
+        `Its ticket is ${nameOfTicket(body.ticket)}. Any other draft can settle as well as this one, even if it has the same id and terms.`
     : `Transaction ${body.id} of ${origin.name}`;
 }
 
-function windowInWords({ body, referenced, closesMillis }: Draft): string {
-  const { opensMillis } = windowOf(body.id, referenced.genesis.timing);
+function windowInWords({ body, proofBundle, closesMillis }: Draft): string {
+  const { opensMillis } = windowOf(body.id, proofBundle.genesis.timing);
   if (body.ticket === undefined) {
     return `It can run from ${instant(opensMillis)} to ${instant(closesMillis)}, and at no other time.`;
   }
@@ -66,10 +68,21 @@ function windowInWords({ body, referenced, closesMillis }: Draft): string {
 }
 
 /** Whose keys are whose is the one thing here that an old proof can get wrong. */
-function cautionsOn({ body, proofBundle }: Draft, parties: readonly Party[]): string[] {
-  const cautions = parties
-    .filter(({ keys }) => keys.keys.filter((key) => body.signers.includes(key)).length < keys.threshold)
-    .map(({ name }) => `WARNING: by its proofs, these keys cannot sign for ${name}. If it is yours now, they can.`);
+function cautionsOn({ body, proofBundle, lacksProofsOfHolds }: Draft, parties: readonly Party[]): string[] {
+  const cautions = [
+    ...(lacksProofsOfHolds
+      ? ['WARNING: it ends a hold without proving how much that holds, so it cannot be signed.']
+      : []),
+    ...body.signers
+      .filter((key) => body.ticket !== undefined && !parties.some(({ keys }) => keys.keys.includes(key)))
+      .map(
+        (key) =>
+          `WARNING: the key ${key.slice(0, 16)} is no party's by its proofs, so whoever signs with it may be unable to call this off.`,
+      ),
+    ...parties
+      .filter(({ keys }) => keys.keys.filter((key) => body.signers.includes(key)).length < keys.threshold)
+      .map(({ name }) => `WARNING: by its proofs, these keys cannot sign for ${name}. If it is yours now, they can.`),
+  ];
   if (proofBundle.oldestMillis !== undefined) {
     const proven = instant(proofBundle.oldestMillis);
     cautions.push(`Keys are as proven at ${proven} or later. Yours signs for every account above that it controls.`);

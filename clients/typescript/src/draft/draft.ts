@@ -6,18 +6,20 @@ import { MerkleTree } from '../crypto/merkle.ts';
 import { holds, wellFormed } from '../errors.ts';
 import { handoversFor, openFile, withCarried } from '../files/proof-file.ts';
 import type { GranaryClient } from '../gateway/client.ts';
-import type { CallOptions } from '../gateway/deadline.ts';
+import { type CallOptions, withOwnSignal } from '../gateway/deadline.ts';
 import type { Genesis } from '../ledger/genesis.ts';
 import { isSameKey, type TransactionKey, windowOf } from '../ledger/id.ts';
 import { nameOfTicket, type Ticket } from '../ledger/ticket.ts';
 import { type Authorisation, authorise, authorises, Body, keyOf, Transaction } from '../ledger/transaction.ts';
 import { seriesFrom } from './body-series.ts';
+import { holdsClearedBy, requireNoHoldOfSeries } from './named-holds.ts';
 import { originOf, type Party, partiesOf } from './parties.ts';
 import { ProofBundle, UnprovenError } from './proof-bundle.ts';
 import { ReferencedRecords } from './referenced-records.ts';
 
 const FORMAT = 'granary-draft-1';
 const BLANK_SIGNATURE = '00'.repeat(64);
+const READS_AT_ONCE = 32;
 
 /** A body on its way from signer to signer, with the signatures so far and the proofs that explain it. */
 export class Draft {
@@ -38,6 +40,7 @@ export class Draft {
     // A summary shows only operations, and a signer must see all that it signs.
     wellFormed(body.claim === undefined, 'it has a claim on payment keys, which no draft may have');
     this.#bodies = seriesFrom(body, proofBundle.genesis.timing);
+    if (body.ticket !== undefined) requireNoHoldOfSeries(this.#bodies);
     this.keys = this.#bodies.map(keyOf);
     this.#tree = new MerkleTree(this.keys.map((key) => key.bodyHash));
     const { bodyHash } = keyOf(body);
@@ -64,6 +67,13 @@ export class Draft {
   /** Fetches the proof of everything that a body names, so that the other parties need no network. It signs nothing. */
   static async of(client: GranaryClient, body: Body, options?: CallOptions): Promise<Draft> {
     const proofBundle = new ProofBundle(client.genesis);
+    const cleared = holdsClearedBy(body);
+    for (let start = 0; start < cleared.length; start += READS_AT_ONCE) {
+      const some = cleared.slice(start, start + READS_AT_ONCE);
+      const readings = await Promise.all(some.map((id) => client.hold(id, withOwnSignal(options))));
+      for (const { proof } of readings) proofBundle.addRecord(proof);
+      for (const id of some) proofBundle.hold(id);
+    }
     for (;;) {
       try {
         return new Draft(body, proofBundle, new Map());
@@ -101,11 +111,6 @@ export class Draft {
    * after it opens. It goes to `submitDraft`, `draftOutcome` and `cancelDraft`.
    */
   until(deadlineMillis: number): Draft {
-    const own = `${this.body.origin}.${this.body.id}.`;
-    wellFormed(
-      !this.body.operations.some((operation) => 'hold' in operation && operation.hold.startsWith(own)),
-      'a draft with a deadline cannot name a hold that it places itself',
-    );
     return new Draft({ ...this.body, ticket: this.#ticketUntil(BigInt(deadlineMillis)) }, this.proofBundle, new Map());
   }
 
@@ -119,10 +124,19 @@ export class Draft {
     return this.body.signers.filter((key) => !this.signatures.has(key));
   }
 
+  /** Whether it clears a hold of which it has no proof, as a file of release 0.5 does. It cannot then be signed. */
+  get lacksProofsOfHolds(): boolean {
+    return holdsClearedBy(this.body).some((id) => this.referenced.termsAtHand(id) === undefined);
+  }
+
   /** Show the signer `plainWords(draft)` first. */
   async signedBy(signer: Signer): Promise<Draft> {
     const key = signer.publicKey;
     wellFormed(this.body.signers.includes(key), `this draft needs no signature from the key ${key}`);
+    wellFormed(
+      !this.lacksProofsOfHolds,
+      'it ends a hold without proving how much that holds, so it is not signed. Have it drafted again',
+    );
     const [{ signature }] = (await authorise(this.proofBundle.genesis, this.#bodies, signer)) as [Authorisation];
     return new Draft(this.body, this.proofBundle, new Map([...this.signatures, [key, signature]]));
   }

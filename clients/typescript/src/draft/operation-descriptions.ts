@@ -1,5 +1,5 @@
 import { instant } from '../codec/instant.ts';
-import { type AssetId, formatAmount, type Goods } from '../ledger/asset.ts';
+import { type AssetId, formatAmount, type Goods, memberOfAsset } from '../ledger/asset.ts';
 import type { IssuerPowers } from '../ledger/issuer-powers.ts';
 import type { Keyring, Operation } from '../ledger/operation.ts';
 import type { ReferencedRecords } from './referenced-records.ts';
@@ -28,8 +28,10 @@ export function sentenceOf(operation: Operation, referenced: ReferencedRecords):
       return `Issue ${amount(operation.amount, operation.to)} to ${account(operation.to)}.`;
     case 'redeem':
       return `Redeem ${amount(operation.amount, operation.from)} from ${account(operation.from)}.`;
-    case 'open-account':
-      return `Open ${account(operation.account)} to hold ${operation.asset}, under ${keysInWords(operation.keys)}.${warningAbout(operation.asset)}`;
+    case 'open-account': {
+      const { account: number, asset, keys } = operation;
+      return `Open ${account(number)} to hold ${asset}, under ${keysInWords(keys)}.${warningAbout(asset)}${openingMayMean(number, asset, referenced)}`;
+    }
     case 'set-status': {
       const which = account(operation.account);
       return { open: `Thaw ${which}.`, frozen: `Freeze ${which}.`, closed: `Close ${which}, for good.` }[
@@ -37,7 +39,7 @@ export function sentenceOf(operation: Operation, referenced: ReferencedRecords):
       ];
     }
     case 'rekey':
-      return `Put ${account(operation.account)} under ${keysInWords(operation.keys)}, in place of its present keys.`;
+      return `Put ${account(operation.account)} under ${keysInWords(operation.keys)}, in place of its present keys. If it is frozen, its member's signature allows this.`;
     case 'place-hold': {
       const { from, to, poster, releaser, expiresMillis } = operation;
       const expiry = expiresMillis === 0n ? 'never expires' : `expires after ${instant(expiresMillis)}`;
@@ -58,9 +60,12 @@ export function sentenceOf(operation: Operation, referenced: ReferencedRecords):
       const { house, positions } = operation;
       const lines = positions.map(({ account: number, amount: net, hold }) => {
         const what = net < 0n ? `pays ${amount(-net, house)}` : `gets ${amount(net, house)}`;
-        return `\n     Account ${number} ${what}${hold === undefined ? '' : `, with hold ${hold}`}.`;
+        if (hold === undefined) return `\n     Account ${number} ${what}.`;
+        const terms = referenced.termsAtHand(hold);
+        const worth = terms === undefined ? 'AN UNPROVEN AMOUNT' : amount(terms.amount, house);
+        return `\n     Account ${number} ${what}, with hold ${hold} of ${worth}, which ends.`;
       });
-      return `Clear these positions through ${account(house)}. Each hold ends, and gives back what it has not paid.${lines.join('')}`;
+      return `Clear these positions through ${account(house)}. Each hold ends, and gives back what it has not paid. From version 4 of the protocol on, the house keeps what an account cannot be paid.${lines.join('')}`;
     }
     case 'set-restricted':
       return operation.restricted
@@ -83,6 +88,17 @@ export function sentenceOf(operation: Operation, referenced: ReferencedRecords):
   }
 }
 
+/** The asset's restriction and the members may have changed since the proofs, so these sentences rest on neither. */
+function openingMayMean(number: bigint, asset: AssetId, referenced: ReferencedRecords): string {
+  const { issuer, powers } = referenced.asset(asset);
+  const mayChangeMember = referenced.epoch.numbering.isKeptForLaterMember(number);
+  const mayNeedConsent =
+    powers.includes('consent') && (referenced.account(number).member !== memberOfAsset(asset) || mayChangeMember);
+  const consent = ` A signature by the keys of account ${issuer}, the issuer, is its consent to this account.`;
+  const member = ' A member that is admitted later may get this number, and the account would then be at that member.';
+  return (mayNeedConsent ? consent : '') + (mayChangeMember ? member : '');
+}
+
 /** What the issuer may do to the asset's holders, which a lender must read. Each sentence follows a space. */
 function warning(asset: AssetId, powers: IssuerPowers): string {
   const consent = ` The issuer of ${asset} decides who may open an account in it, and who may be paid.`;
@@ -98,8 +114,8 @@ export function goodsInWords(goods: Goods): string {
   return `${what}, counted to ${formatAmount(1n, goods.scale)}`;
 }
 
-export function memberName(member: number, { genesis }: ReferencedRecords): string {
-  return safeText(genesis.members[member]?.name ?? '');
+export function memberName(member: number, { epoch }: ReferencedRecords): string {
+  return safeText(epoch.members[member]?.name ?? '');
 }
 
 /** An amount of whatever an account holds, with commas between the thousands. */

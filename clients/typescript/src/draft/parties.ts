@@ -32,7 +32,7 @@ export function partiesOf({ operations, signers }: Body, referenced: ReferencedR
     keys: referenced.account(number).keys,
   });
   const member = (number: number) => {
-    const { name = '', clientKey = '' } = referenced.members[number] ?? {};
+    const { name = '', clientKey = '' } = referenced.epoch.members[number] ?? {};
     return {
       name: `${safeText(name)} (member ${number})`,
       origin: originOfMember(number),

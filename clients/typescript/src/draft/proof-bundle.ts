@@ -1,14 +1,15 @@
 import { decode } from '../codec/layout.ts';
 import { MalformedError, wellFormed } from '../errors.ts';
 import type { AssetId } from '../ledger/asset.ts';
+import type { Epoch } from '../ledger/epoch.ts';
 import type { Genesis } from '../ledger/genesis.ts';
 import type { HoldId } from '../ledger/operation.ts';
 import type { Account, Asset, Hold, RegisterRecord } from '../ledger/records.ts';
 import { checkRecord, RecordProof } from '../proof/register.ts';
 import { epochOf, type Seal } from '../proof/seal.ts';
 
-/** No operation needs more than a hold, its four accounts, their assets and a book. A transaction has 32 at most. */
-const MAX_PROOFS = 8 * 32;
+/** No operation needs more than a hold, its four accounts, their assets and a book, apart from a hold for each position. */
+const MAX_PROOFS = 8 * 32 + 1000;
 
 export type Subject = { type: 'account'; id: bigint } | { type: 'asset' | 'hold'; id: string };
 
@@ -22,19 +23,20 @@ export class UnprovenError extends MalformedError {
 export class ProofBundle {
   readonly recordProofs: Uint8Array[] = [];
   readonly seals: Seal[] = [];
-  readonly #accountTimesMillis: number[] = [];
-  readonly #known = new Map<string, RegisterRecord | undefined>();
+  #epoch = 0;
+  #oldestMillis: number | undefined;
+  readonly #known = new Map<string, { record: RegisterRecord | undefined; timeMillis: number }>();
 
   constructor(readonly genesis: Genesis) {}
 
-  /** The time of the oldest proof of an account, whose keys may have changed since. */
+  /** The time of the oldest proof of an account that it names, whose keys may have changed since. */
   get oldestMillis(): number | undefined {
-    return this.#accountTimesMillis.length === 0 ? undefined : Math.min(...this.#accountTimesMillis);
+    return this.#oldestMillis;
   }
 
-  /** Those of the newest proof's epoch, so that no later charter changes whom a draft needs. */
-  get members(): Genesis['members'] {
-    return this.genesis.epochAt(Math.max(0, ...this.seals.map(epochOf))).members;
+  /** That of the newest proof, so that no later charter changes whom a draft needs. Proofs of holds may be added later, and do not count. */
+  get epoch(): Epoch {
+    return this.genesis.epochAt(this.#epoch);
   }
 
   /** Throws unless the proof holds. */
@@ -42,11 +44,9 @@ export class ProofBundle {
     wellFormed(this.recordProofs.length < MAX_PROOFS, 'it has more proofs than a transaction can need');
     const proof = decode(RecordProof, bytes);
     const record = checkRecord(this.genesis, proof.key, proof);
-    if (proof.key.type === 'asset' || proof.key.type === 'hold') this.#learn(proof.key, record);
-    if (proof.key.type === 'account') {
-      this.#learn({ type: 'account', id: proof.key.number }, record);
-      this.#accountTimesMillis.push(proof.seal.attestation.timeMillis);
-    }
+    if (proof.key.type === 'asset' || proof.key.type === 'hold') this.#learn(proof.key, record, proof.seal);
+    if (proof.key.type === 'account') this.#learn({ type: 'account', id: proof.key.number }, record, proof.seal);
+    if (proof.key.type !== 'hold') this.#epoch = Math.max(this.#epoch, epochOf(proof.seal));
     this.recordProofs.push(bytes);
     this.seals.push(proof.seal);
   }
@@ -63,15 +63,22 @@ export class ProofBundle {
     return this.#recall({ type: 'hold', id }) as Hold;
   }
 
-  #learn({ type, id }: Subject, record: RegisterRecord | undefined): void {
-    if (!this.#known.has(`${type} ${id}`)) this.#known.set(`${type} ${id}`, record);
+  /** Undefined unless it is proven to exist. */
+  holdAtHand(id: HoldId): Hold | undefined {
+    return this.#known.get(`hold ${id}`)?.record as Hold | undefined;
+  }
+
+  #learn({ type, id }: Subject, record: RegisterRecord | undefined, { attestation: { timeMillis } }: Seal): void {
+    if (!this.#known.has(`${type} ${id}`)) this.#known.set(`${type} ${id}`, { record, timeMillis });
   }
 
   #recall(subject: Subject): RegisterRecord {
     const name = `${subject.type} ${subject.id}`;
-    if (!this.#known.has(name)) throw new UnprovenError(subject);
-    const record = this.#known.get(name);
+    const known = this.#known.get(name);
+    if (known === undefined) throw new UnprovenError(subject);
+    const { record, timeMillis } = known;
     wellFormed(record !== undefined, `there is no ${name}`);
+    if (subject.type === 'account') this.#oldestMillis = Math.min(this.#oldestMillis ?? timeMillis, timeMillis);
     return record;
   }
 }

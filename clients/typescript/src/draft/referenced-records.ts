@@ -1,6 +1,6 @@
 import { wellFormed } from '../errors.ts';
 import { type AssetId, memberOfAsset } from '../ledger/asset.ts';
-import type { Genesis } from '../ledger/genesis.ts';
+import type { Epoch } from '../ledger/epoch.ts';
 import { type HoldId, holdId, type Operation } from '../ledger/operation.ts';
 import type { Account, Asset, Hold } from '../ledger/records.ts';
 import type { Body } from '../ledger/transaction.ts';
@@ -15,8 +15,8 @@ type KnownAsset = Pick<Asset, 'goods' | 'issuer' | 'powers' | 'consents'>;
  * kind need no proof, because making what exists already has the whole transaction refused.
  */
 export class ReferencedRecords {
-  readonly genesis: Genesis;
-  readonly members: Genesis['members'];
+  /** The epoch of the proofs. */
+  readonly epoch: Epoch;
   /** The assets that it names and does not define. */
   readonly provenAssets = new Map<AssetId, Asset>();
   /** The issuers that must sign for an account that it opens. */
@@ -28,8 +28,7 @@ export class ReferencedRecords {
 
   /** Looks up all that the body names, and refuses one that could not settle whatever the balances. */
   constructor(body: Body, proofBundle: ProofBundle) {
-    this.genesis = proofBundle.genesis;
-    this.members = proofBundle.members;
+    this.epoch = proofBundle.epoch;
     this.#proofBundle = proofBundle;
     body.operations.forEach((operation, step) => {
       this.#admit(operation);
@@ -59,6 +58,11 @@ export class ReferencedRecords {
 
   terms(id: HoldId): Terms {
     return this.#placed.get(id) ?? this.#proofBundle.hold(id).terms;
+  }
+
+  /** A clearing's hold may have no proof. */
+  termsAtHand(id: HoldId): Terms | undefined {
+    return this.#placed.get(id) ?? this.#proofBundle.holdAtHand(id)?.terms;
   }
 
   #admit(operation: Operation): unknown {
@@ -96,7 +100,7 @@ export class ReferencedRecords {
     }
   }
 
-  /** The positions' accounts and holds need no proof, since none of them signs, and the ledger refuses any of another asset. */
+  /** The positions' accounts need no proof, since none of them signs, and the ledger refuses any of another asset. */
   #requireBalanced({ house, positions }: Extract<Operation, { type: 'clear' }>): void {
     this.scale(this.account(house).asset);
     wellFormed(positions.reduce((sum, { amount }) => sum + amount, 0n) === 0n, 'the positions must add up to zero');
@@ -144,7 +148,7 @@ export class ReferencedRecords {
     wellFormed(account >= 0n && account < 2n ** 53n, "a new account's number is at least 0, and below 2^53");
     wellFormed(!this.#opened.has(account), `account ${account} is opened twice`);
     const { issuer, consents } = this.asset(asset);
-    const member = this.genesis.epoch.numbering.openerOf(account);
+    const member = this.epoch.numbering.openerOf(account);
     this.#opened.set(account, { member, asset, status: 'open', keys });
     if (
       consents.restricted &&
@@ -157,7 +161,7 @@ export class ReferencedRecords {
   }
 
   #setMemberConsent({ asset, member, consent }: Extract<Operation, { type: 'set-member-consent' }>): void {
-    wellFormed(member < this.genesis.members.length, `there is no member ${member}`);
+    wellFormed(member < this.epoch.members.length, `there is no member ${member}`);
     wellFormed(member !== memberOfAsset(asset), `member ${member} needs no consent to hold its own asset`);
     const others = this.asset(asset).consents.members.filter((named) => named.member !== member);
     this.#changeConsents(asset, { members: consent === 'unset' ? others : [...others, { member, consent }] });

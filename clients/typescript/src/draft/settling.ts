@@ -4,7 +4,7 @@ import type { Signer } from '../crypto/ed25519.ts';
 import { wellFormed } from '../errors.ts';
 import type { Answer } from '../gateway/answer.ts';
 import type { GranaryClient } from '../gateway/client.ts';
-import { type CallOptions, within } from '../gateway/deadline.ts';
+import { type CallOptions, within, withOwnSignal } from '../gateway/deadline.ts';
 import { isSameKey, newTransactionId, type TransactionKey, windowOf } from '../ledger/id.ts';
 import { nameOfTicket } from '../ledger/ticket.ts';
 import { sign, type Transaction } from '../ledger/transaction.ts';
@@ -104,9 +104,7 @@ async function lookUp(client: GranaryClient, draft: Draft, options: CallOptions)
 
 /** After the deadline the register forgets the ticket, but every body has a receipt or an absence for ever. */
 async function search(client: GranaryClient, draft: Draft, options: CallOptions): Promise<DraftOutcome> {
-  // Each call gets a signal of its own, since Node warns of one that has over ten listeners.
-  const own = () => ({ ...options, signal: AbortSignal.any(options.signal ? [options.signal] : []) });
-  const answers = await Promise.all(draft.keys.map((key) => client.outcome(key, own())));
+  const answers = await Promise.all(draft.keys.map((key) => client.outcome(key, withOwnSignal(options))));
   const deciding = answers.find(hasUsedTicket) ?? answers.find((answer) => 'cause' in answer);
   return deciding === undefined ? { status: 'expired' } : decidedBy(deciding);
 }

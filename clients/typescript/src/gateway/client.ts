@@ -243,13 +243,17 @@ export class GranaryClient {
     page: PageOptions = {},
     options?: CallOptions,
   ): Promise<Reading<ListPage<Listed<S>>>> {
-    const floor = await this.#floor.height();
-    const believe = byProof((proof) => {
-      const read = verifyListPage(this.genesis, selection, page.cursor, proof);
-      requireAtFloor(read.value.floorHeight, floor);
+    const path = pathOfList(selection, page);
+    const believe = (reply: Reply, floor: number) => {
+      const read = byProof((proof) => verifyListPage(this.genesis, selection, page.cursor, proof))(reply);
+      if (read !== undefined && !read.historic) requireAtFloor(read.value.floorHeight, floor);
       return read;
+    };
+    return within(options, async (signal) => {
+      // The executors sign a list's keys with a height but no time. So the floor must first rise to that of a fresh seal.
+      await this.#subjectOf(selection, { ...options, signal });
+      return this.#read(`a list of ${selection.type}`, path, unlessProblem(believe), { ...options, signal });
     });
-    return this.#read(`a list of ${selection.type}`, pathOfList(selection, page), unlessProblem(believe), options);
   }
 
   /**
@@ -315,6 +319,12 @@ export class GranaryClient {
   ): Promise<Return> {
     const { proof } = await this.feed(entry.member, entry.sequence, options);
     return returnOfFirst(this.genesis, decode(FeedProof, proof), entry.account, amount);
+  }
+
+  /** Whoever may read a list may read this record too. */
+  #subjectOf(selection: Selection, options: CallOptions): Promise<Reading<unknown>> {
+    if (selection.type === 'holds') return this.account(selection.account, options);
+    return selection.type === 'holders' ? this.asset(selection.asset, options) : this.book(selection.member, options);
   }
 
   /** Any member's customer can use up a key of the same name there, so an outcome means nothing without its member. */
@@ -415,12 +425,12 @@ export class GranaryClient {
   async #read<T>(
     about: string,
     path: string,
-    verify: (reply: Reply) => Reading<T> | undefined,
+    verify: (reply: Reply, floor: number) => Reading<T> | undefined,
     options?: CallOptions,
     maxBytes?: number,
   ) {
     const believeAt = (floor: number) => async (reply: Reply, deadline: AbortSignal) => {
-      const read = verify(reply);
+      const read = verify(reply, floor);
       if (read === undefined) return undefined;
       requirePresent(read.historic);
       requireAtFloor(read.height, floor);
@@ -464,6 +474,6 @@ function byProof<T>(verify: (proof: Uint8Array) => T): (reply: Reply) => T | und
 }
 
 /** A problem's proof is of a record that is missing, and must not be taken for a false page. */
-function unlessProblem<T>(believe: (reply: Reply) => T | undefined): (reply: Reply) => T | undefined {
-  return (reply) => (reply.code === undefined ? believe(reply) : undefined);
+function unlessProblem<T>(believe: (reply: Reply, floor: number) => T | undefined): typeof believe {
+  return (reply, floor) => (reply.code === undefined ? believe(reply, floor) : undefined);
 }

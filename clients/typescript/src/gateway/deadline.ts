@@ -6,6 +6,11 @@ export interface CallOptions {
   readonly signal?: AbortSignal;
 }
 
+/** For one of many calls side by side, since Node warns of a signal that has over ten listeners. */
+export function withOwnSignal(options: CallOptions | undefined): CallOptions {
+  return { ...options, signal: AbortSignal.any(options?.signal ? [options.signal] : []) };
+}
+
 export async function within<T>(
   options: CallOptions | undefined,
   run: (deadline: AbortSignal) => Promise<T>,

@@ -13,6 +13,11 @@ export class AccountNumbering {
     return Number(this.#isInLaterBlock(account) ? (account - FIRST_BLOCK) / BLOCK : account % BigInt(this.founders));
   }
 
+  /** Whether the number is a founder's only until a later member is admitted, and takes its block. */
+  isKeptForLaterMember(account: bigint): boolean {
+    return account >= blockOf(this.members);
+  }
+
   /** The member's lowest number above this one. After its last, that is one from the middle of its numbers. */
   nextAfter(member: number, account: bigint): bigint {
     const [lowest, founders] = [account + 1n, BigInt(this.founders)];

@@ -49,7 +49,7 @@ const CLAIM = {
   keys: list(u16, RecordKey),
   next: optional(RecordKey),
 };
-const Claim = struct(CLAIM);
+export const ListClaim = struct(CLAIM);
 
 export const AttestedKeys = struct({ ...CLAIM, executors: Signatures });
 export type AttestedKeys = ValueOf<typeof AttestedKeys>;
@@ -113,7 +113,7 @@ export function checkList<S extends Selection>(
 /** The seal must have been checked. It says which epoch's executors must have signed. */
 export function checkAttested(genesis: Genesis, seal: Seal, stretch: AttestedKeys): void {
   const epoch = genesis.epochAt(epochOf(seal));
-  checkQuorum(epoch.execution, epoch.bytesToSign('list', hash, hashOf('list', Claim, stretch)), stretch.executors);
+  checkQuorum(epoch.execution, epoch.bytesToSign('list', hash, hashOf('list', ListClaim, stretch)), stretch.executors);
 }
 
 function recordsIn({ stretches, leaves, path, seal }: ListProof): RegisterRecord[] {

@@ -211,7 +211,7 @@ test('a list comes in whole pages, and one that hides a record or was searched t
 
   const { height } = await settle(honest, await payment(PAYER, PAYEE, 4n));
   const told = async (alter: (proof: ListProof) => ListProof) => {
-    const client = toldBy(altering(ListProof, alter));
+    const client = toldBy((truth) => ('proven_complete' in truth ? altering(ListProof, alter)(truth) : truth));
     await client.raiseFloor(height);
     return client.list(accounts, { limit: 3 }, PATIENTLY);
   };

@@ -106,19 +106,30 @@ public record DraftRoutes(GatewayServices services, Wallet wallet) implements Ro
         return new ProofBundle(
                 whole.genesis(),
                 whole::epoch,
-                key -> {
-                    if (key instanceof RecordKey.OfAccount(long number)) {
-                        grant.requireAccount(number);
+                new ProofBundle.Source() {
+                    @Override
+                    public RecordProof record(RecordKey key) {
+                        if (key instanceof RecordKey.OfAccount(long number)) {
+                            grant.requireAccount(number);
+                        }
+                        proofs.add(grant.requireNoOthersHold(whole.proofOf(key)));
+                        return proofs.getLast();
                     }
-                    proofs.add(whole.proofOf(key));
-                    return proofs.getLast();
+
+                    @Override
+                    public List<RecordProof> records(List<RecordKey> keys) {
+                        whole.fetch(keys);
+                        return keys.stream().map(this::record).toList();
+                    }
                 },
                 whole::entry);
     }
 
     private Draft draftIn(ApiCall call) {
+        ProofBundle present = ProofBundle.from(services.genesis(), services.client(), call::timeLeft);
         return Draft.read(call.body(ONE_DRAFT).get("draft"), services.verifier())
-                .confirmedBy(ProofBundle.from(services.genesis(), services.client(), call::timeLeft));
+                .confirmedBy(present)
+                .withHoldsFrom(visibleTo(call.grant(), present, new ArrayList<>()));
     }
 
     private void explain(ApiCall call, Draft draft) {

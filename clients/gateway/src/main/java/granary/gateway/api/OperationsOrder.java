@@ -37,22 +37,18 @@ record OperationsOrder(JsonNode json, TransactionLabels labels) {
 
     /** Checks the operations against the ledger, the token and the wallet, and throws the first mistake. */
     Allowed check(SigningMeans means, ApiCall call, ProofBundle records, PaymentRequest.Stamp stamp) {
-        Draft draft = Draft.of(
+        Draft draft = Draft.toSignAtOnce(
                 labels.id().orElse(stamp.id()),
                 OperationJson.read(json, records),
                 labels.reference(),
                 labels.memo(),
                 records,
-                means.wallet(),
-                List.of());
+                means.wallet());
         var spending = new SpendingTotal(call.grant());
         spending.add(draft.body(), draft.proofBundle());
         List<Signer> signers = draft.signersIn(means.wallet());
         ConsentRight.require(call.grant(), draft.body(), signers, records);
-        if (signers.size() < draft.body().signers().size()) {
-            // This throws, and names those who have not signed.
-            var _ = draft.signedBy(signers).transaction();
-        }
+        draft.requireAllAmong(signers.stream().map(Signer::publicKey).toList());
         return new Allowed(
                 draft.body(),
                 signers,

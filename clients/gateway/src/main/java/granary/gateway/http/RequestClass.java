@@ -21,17 +21,18 @@ public enum RequestClass {
     LISTING(Permission.READ, 48, 0, 8 << 20),
     STATEMENTS(Permission.READ, 6, 0, 32 << 20),
     STREAMING(Permission.READ, 96, 0, 1 << 20),
-    DRAFTING(Permission.READ, 48, 1 << 20, 2 << 20),
+    /** The draft of the largest clearing has 1,000 proofs, which take 4 kB each in a network of full size. */
+    DRAFTING(Permission.READ, 48, 6 << 20, 2 << 20),
     /** Requests to submit transactions that others have signed. The largest takes 67 kB in base64. */
     CARRYING(Permission.SEND, 1536, 72 << 10, 128 << 10),
-    CARRYING_DRAFTS(Permission.SEND, 48, 1 << 20, 2 << 20),
+    CARRYING_DRAFTS(Permission.SEND, 48, 6 << 20, 2 << 20),
     /** Requests to sign other members' payments by this member's routes. */
     ROUTING(Permission.ROUTE, 96, 2 << 20, 1 << 20),
     /** A payment that waits holds 15 KiB, and the answer with a full-size seal about twice that again. */
     SIGNING(Permission.PAY, 6144, 64 << 10, 64 << 10),
     /** Operations that are longer than that, which only a clearing needs. */
     CLEARING(Permission.PAY, 24, 256 << 10, 2 << 20),
-    SIGNING_DRAFTS(Permission.PAY, 24, 1 << 20, 2 << 20),
+    SIGNING_DRAFTS(Permission.PAY, 24, 6 << 20, 2 << 20),
     /** Short bulks. Each waits for two blocks, so it takes many to keep the ledger busy. */
     SMALL_BULK(Permission.PAY, 768, 64 << 10, 64 << 10),
     BULK(Permission.PAY, 12, 4 << 20, 4 << 20),

@@ -3371,6 +3371,26 @@ function checkShown(shown, proven, field = "") {
   }
 }
 
+// src/gateway/deadline.ts
+var USUAL_TIMEOUT_MILLIS = 3e4;
+function withOwnSignal(options) {
+  return { ...options, signal: AbortSignal.any(options?.signal ? [options.signal] : []) };
+}
+async function within(options, run) {
+  const { timeoutMillis = USUAL_TIMEOUT_MILLIS, signal } = options ?? {};
+  const deadline = new AbortController();
+  const end = () => deadline.abort();
+  const timer = setTimeout(end, Math.min(timeoutMillis, 2 ** 31 - 1));
+  if (signal?.aborted) end();
+  signal?.addEventListener("abort", end);
+  try {
+    return await run(deadline.signal);
+  } finally {
+    clearTimeout(timer);
+    signal?.removeEventListener("abort", end);
+  }
+}
+
 // src/ledger/id.ts
 var UUID_V7 = /^[0-9a-f]{8}-[0-9a-f]{4}-7[0-9a-f]{3}-[89ab][0-9a-f]{3}-[0-9a-f]{12}$/;
 var TransactionId = checked(
@@ -3794,6 +3814,26 @@ function seriesFrom(first, timing) {
   return bodies;
 }
 
+// src/draft/named-holds.ts
+function holdsClearedBy(body) {
+  const holds2 = body.operations.filter(({ type }) => type === "clear").flatMap(holdsIn);
+  return [...new Set(holds2.filter((hold) => !isNamedAfter(hold, body)))];
+}
+function requireNoHoldOfSeries(bodies) {
+  const holds2 = bodies[0]?.operations.flatMap(holdsIn) ?? [];
+  wellFormed(
+    !holds2.some((hold) => bodies.some((body) => isNamedAfter(hold, body))),
+    "a draft with a deadline cannot name a hold that it places itself"
+  );
+}
+function isNamedAfter(hold, { origin, id }) {
+  return hold.startsWith(`${origin}.${id}.`);
+}
+function holdsIn(operation) {
+  if (operation.type === "clear") return operation.positions.flatMap(({ hold }) => hold ?? []);
+  return "hold" in operation ? [operation.hold] : [];
+}
+
 // src/draft/parties.ts
 function originOf(body, referenced) {
   const party = partiesOf(body, referenced).find(({ origin }) => origin === body.origin);
@@ -3808,7 +3848,7 @@ function partiesOf({ operations, signers }, referenced) {
     keys: referenced.account(number).keys
   });
   const member = (number) => {
-    const { name = "", clientKey = "" } = referenced.members[number] ?? {};
+    const { name = "", clientKey = "" } = referenced.epoch.members[number] ?? {};
     return {
       name: `${safeText(name)} (member ${number})`,
       origin: originOfMember(number),
@@ -4038,7 +4078,7 @@ function bytesOf(key) {
 }
 
 // src/draft/proof-bundle.ts
-var MAX_PROOFS = 8 * 32;
+var MAX_PROOFS = 8 * 32 + 1e3;
 var UnprovenError = class extends MalformedError {
   constructor(subject) {
     super(`it has no proof of ${subject.type} ${subject.id}`);
@@ -4053,26 +4093,25 @@ var ProofBundle = class {
   genesis;
   recordProofs = [];
   seals = [];
-  #accountTimesMillis = [];
+  #epoch = 0;
+  #oldestMillis;
   #known = /* @__PURE__ */ new Map();
-  /** The time of the oldest proof of an account, whose keys may have changed since. */
+  /** The time of the oldest proof of an account that it names, whose keys may have changed since. */
   get oldestMillis() {
-    return this.#accountTimesMillis.length === 0 ? void 0 : Math.min(...this.#accountTimesMillis);
+    return this.#oldestMillis;
   }
-  /** Those of the newest proof's epoch, so that no later charter changes whom a draft needs. */
-  get members() {
-    return this.genesis.epochAt(Math.max(0, ...this.seals.map(epochOf))).members;
+  /** That of the newest proof, so that no later charter changes whom a draft needs. Proofs of holds may be added later, and do not count. */
+  get epoch() {
+    return this.genesis.epochAt(this.#epoch);
   }
   /** Throws unless the proof holds. */
   addRecord(bytes2) {
     wellFormed(this.recordProofs.length < MAX_PROOFS, "it has more proofs than a transaction can need");
     const proof = decode(RecordProof, bytes2);
     const record = checkRecord(this.genesis, proof.key, proof);
-    if (proof.key.type === "asset" || proof.key.type === "hold") this.#learn(proof.key, record);
-    if (proof.key.type === "account") {
-      this.#learn({ type: "account", id: proof.key.number }, record);
-      this.#accountTimesMillis.push(proof.seal.attestation.timeMillis);
-    }
+    if (proof.key.type === "asset" || proof.key.type === "hold") this.#learn(proof.key, record, proof.seal);
+    if (proof.key.type === "account") this.#learn({ type: "account", id: proof.key.number }, record, proof.seal);
+    if (proof.key.type !== "hold") this.#epoch = Math.max(this.#epoch, epochOf(proof.seal));
     this.recordProofs.push(bytes2);
     this.seals.push(proof.seal);
   }
@@ -4085,22 +4124,28 @@ var ProofBundle = class {
   hold(id) {
     return this.#recall({ type: "hold", id });
   }
-  #learn({ type, id }, record) {
-    if (!this.#known.has(`${type} ${id}`)) this.#known.set(`${type} ${id}`, record);
+  /** Undefined unless it is proven to exist. */
+  holdAtHand(id) {
+    return this.#known.get(`hold ${id}`)?.record;
+  }
+  #learn({ type, id }, record, { attestation: { timeMillis } }) {
+    if (!this.#known.has(`${type} ${id}`)) this.#known.set(`${type} ${id}`, { record, timeMillis });
   }
   #recall(subject) {
     const name = `${subject.type} ${subject.id}`;
-    if (!this.#known.has(name)) throw new UnprovenError(subject);
-    const record = this.#known.get(name);
+    const known = this.#known.get(name);
+    if (known === void 0) throw new UnprovenError(subject);
+    const { record, timeMillis } = known;
     wellFormed(record !== void 0, `there is no ${name}`);
+    if (subject.type === "account") this.#oldestMillis = Math.min(this.#oldestMillis ?? timeMillis, timeMillis);
     return record;
   }
 };
 
 // src/draft/referenced-records.ts
 var ReferencedRecords = class {
-  genesis;
-  members;
+  /** The epoch of the proofs. */
+  epoch;
   /** The assets that it names and does not define. */
   provenAssets = /* @__PURE__ */ new Map();
   /** The issuers that must sign for an account that it opens. */
@@ -4111,8 +4156,7 @@ var ReferencedRecords = class {
   #placed = /* @__PURE__ */ new Map();
   /** Looks up all that the body names, and refuses one that could not settle whatever the balances. */
   constructor(body, proofBundle) {
-    this.genesis = proofBundle.genesis;
-    this.members = proofBundle.members;
+    this.epoch = proofBundle.epoch;
     this.#proofBundle = proofBundle;
     body.operations.forEach((operation, step) => {
       this.#admit(operation);
@@ -4137,6 +4181,10 @@ var ReferencedRecords = class {
   }
   terms(id) {
     return this.#placed.get(id) ?? this.#proofBundle.hold(id).terms;
+  }
+  /** A clearing's hold may have no proof. */
+  termsAtHand(id) {
+    return this.#placed.get(id) ?? this.#proofBundle.holdAtHand(id)?.terms;
   }
   #admit(operation) {
     wellFormed(!("amount" in operation) || operation.amount > 0n, "an amount must be above 0");
@@ -4172,7 +4220,7 @@ var ReferencedRecords = class {
         return this.#requireIssued(operation.asset, operation.account);
     }
   }
-  /** The positions' accounts and holds need no proof, since none of them signs, and the ledger refuses any of another asset. */
+  /** The positions' accounts need no proof, since none of them signs, and the ledger refuses any of another asset. */
   #requireBalanced({ house, positions }) {
     this.scale(this.account(house).asset);
     wellFormed(positions.reduce((sum, { amount }) => sum + amount, 0n) === 0n, "the positions must add up to zero");
@@ -4214,7 +4262,7 @@ var ReferencedRecords = class {
     wellFormed(account >= 0n && account < 2n ** 53n, "a new account's number is at least 0, and below 2^53");
     wellFormed(!this.#opened.has(account), `account ${account} is opened twice`);
     const { issuer, consents } = this.asset(asset);
-    const member = this.genesis.epoch.numbering.openerOf(account);
+    const member = this.epoch.numbering.openerOf(account);
     this.#opened.set(account, { member, asset, status: "open", keys });
     if (consents.restricted && member !== memberOfAsset(asset) && consents.members.every((named) => named.member !== member)) {
       this.account(issuer);
@@ -4222,7 +4270,7 @@ var ReferencedRecords = class {
     }
   }
   #setMemberConsent({ asset, member, consent }) {
-    wellFormed(member < this.genesis.members.length, `there is no member ${member}`);
+    wellFormed(member < this.epoch.members.length, `there is no member ${member}`);
     wellFormed(member !== memberOfAsset(asset), `member ${member} needs no consent to hold its own asset`);
     const others = this.asset(asset).consents.members.filter((named) => named.member !== member);
     this.#changeConsents(asset, { members: consent === "unset" ? others : [...others, { member, consent }] });
@@ -4241,6 +4289,7 @@ var ReferencedRecords = class {
 // src/draft/draft.ts
 var FORMAT = "granary-draft-1";
 var BLANK_SIGNATURE = "00".repeat(64);
+var READS_AT_ONCE = 32;
 var Draft = class _Draft {
   constructor(body, proofBundle, signatures) {
     this.body = body;
@@ -4249,6 +4298,7 @@ var Draft = class _Draft {
     holds(body.networkTag === proofBundle.genesis.networkTag, "wrong-network");
     wellFormed(body.claim === void 0, "it has a claim on payment keys, which no draft may have");
     this.#bodies = seriesFrom(body, proofBundle.genesis.timing);
+    if (body.ticket !== void 0) requireNoHoldOfSeries(this.#bodies);
     this.keys = this.#bodies.map(keyOf);
     this.#tree = new MerkleTree(this.keys.map((key) => key.bodyHash));
     const { bodyHash } = keyOf(body);
@@ -4281,6 +4331,13 @@ var Draft = class _Draft {
   /** Fetches the proof of everything that a body names, so that the other parties need no network. It signs nothing. */
   static async of(client, body, options) {
     const proofBundle = new ProofBundle(client.genesis);
+    const cleared = holdsClearedBy(body);
+    for (let start = 0; start < cleared.length; start += READS_AT_ONCE) {
+      const some = cleared.slice(start, start + READS_AT_ONCE);
+      const readings = await Promise.all(some.map((id) => client.hold(id, withOwnSignal(options))));
+      for (const { proof } of readings) proofBundle.addRecord(proof);
+      for (const id of some) proofBundle.hold(id);
+    }
     for (; ; ) {
       try {
         return new _Draft(body, proofBundle, /* @__PURE__ */ new Map());
@@ -4315,11 +4372,6 @@ var Draft = class _Draft {
    * after it opens. It goes to `submitDraft`, `draftOutcome` and `cancelDraft`.
    */
   until(deadlineMillis) {
-    const own = `${this.body.origin}.${this.body.id}.`;
-    wellFormed(
-      !this.body.operations.some((operation) => "hold" in operation && operation.hold.startsWith(own)),
-      "a draft with a deadline cannot name a hold that it places itself"
-    );
     return new _Draft({ ...this.body, ticket: this.#ticketUntil(BigInt(deadlineMillis)) }, this.proofBundle, /* @__PURE__ */ new Map());
   }
   /** The last ledger time at which it can run. */
@@ -4330,10 +4382,18 @@ var Draft = class _Draft {
   get missing() {
     return this.body.signers.filter((key) => !this.signatures.has(key));
   }
+  /** Whether it clears a hold of which it has no proof, as a file of release 0.5 does. It cannot then be signed. */
+  get lacksProofsOfHolds() {
+    return holdsClearedBy(this.body).some((id) => this.referenced.termsAtHand(id) === void 0);
+  }
   /** Show the signer `plainWords(draft)` first. */
   async signedBy(signer) {
     const key = signer.publicKey;
     wellFormed(this.body.signers.includes(key), `this draft needs no signature from the key ${key}`);
+    wellFormed(
+      !this.lacksProofsOfHolds,
+      "it ends a hold without proving how much that holds, so it is not signed. Have it drafted again"
+    );
     const [{ signature: signature2 }] = await authorise(this.proofBundle.genesis, this.#bodies, signer);
     return new _Draft(this.body, this.proofBundle, new Map([...this.signatures, [key, signature2]]));
   }
@@ -4407,14 +4467,16 @@ function sentenceOf(operation, referenced) {
       return `Issue ${amount(operation.amount, operation.to)} to ${account(operation.to)}.`;
     case "redeem":
       return `Redeem ${amount(operation.amount, operation.from)} from ${account(operation.from)}.`;
-    case "open-account":
-      return `Open ${account(operation.account)} to hold ${operation.asset}, under ${keysInWords(operation.keys)}.${warningAbout(operation.asset)}`;
+    case "open-account": {
+      const { account: number, asset, keys } = operation;
+      return `Open ${account(number)} to hold ${asset}, under ${keysInWords(keys)}.${warningAbout(asset)}${openingMayMean(number, asset, referenced)}`;
+    }
     case "set-status": {
       const which = account(operation.account);
       return { open: `Thaw ${which}.`, frozen: `Freeze ${which}.`, closed: `Close ${which}, for good.` }[operation.status];
     }
     case "rekey":
-      return `Put ${account(operation.account)} under ${keysInWords(operation.keys)}, in place of its present keys.`;
+      return `Put ${account(operation.account)} under ${keysInWords(operation.keys)}, in place of its present keys. If it is frozen, its member's signature allows this.`;
     case "place-hold": {
       const { from, to, poster, releaser, expiresMillis } = operation;
       const expiry = expiresMillis === 0n ? "never expires" : `expires after ${instant(expiresMillis)}`;
@@ -4435,10 +4497,14 @@ function sentenceOf(operation, referenced) {
       const { house, positions } = operation;
       const lines = positions.map(({ account: number, amount: net, hold }) => {
         const what = net < 0n ? `pays ${amount(-net, house)}` : `gets ${amount(net, house)}`;
+        if (hold === void 0) return `
+     Account ${number} ${what}.`;
+        const terms = referenced.termsAtHand(hold);
+        const worth = terms === void 0 ? "AN UNPROVEN AMOUNT" : amount(terms.amount, house);
         return `
-     Account ${number} ${what}${hold === void 0 ? "" : `, with hold ${hold}`}.`;
+     Account ${number} ${what}, with hold ${hold} of ${worth}, which ends.`;
       });
-      return `Clear these positions through ${account(house)}. Each hold ends, and gives back what it has not paid.${lines.join("")}`;
+      return `Clear these positions through ${account(house)}. Each hold ends, and gives back what it has not paid. From version 4 of the protocol on, the house keeps what an account cannot be paid.${lines.join("")}`;
     }
     case "set-restricted":
       return operation.restricted ? `Require the issuer's consent to other members' new accounts in ${operation.asset}.` : `Let members open accounts in ${operation.asset} without the issuer's consent.`;
@@ -4456,6 +4522,14 @@ function sentenceOf(operation, referenced) {
       return `${operation.frozen ? "Freeze" : "Thaw"} ${account(operation.account)}, as the issuer of ${operation.asset}.`;
   }
 }
+function openingMayMean(number, asset, referenced) {
+  const { issuer, powers: powers2 } = referenced.asset(asset);
+  const mayChangeMember = referenced.epoch.numbering.isKeptForLaterMember(number);
+  const mayNeedConsent = powers2.includes("consent") && (referenced.account(number).member !== memberOfAsset(asset) || mayChangeMember);
+  const consent = ` A signature by the keys of account ${issuer}, the issuer, is its consent to this account.`;
+  const member = " A member that is admitted later may get this number, and the account would then be at that member.";
+  return (mayNeedConsent ? consent : "") + (mayChangeMember ? member : "");
+}
 function warning(asset, powers2) {
   const consent = ` The issuer of ${asset} decides who may open an account in it, and who may be paid.`;
   const freeze2 = ` The issuer of ${asset} may freeze any account in it, for as long as it likes, and no hold can then be paid out of that account or into it.`;
@@ -4465,8 +4539,8 @@ function goodsInWords(goods) {
   const what = goods.type === "currency" ? goods.name : `${goods.commodity}, grade ${goods.grade}, crop of ${goods.cropYear}, in ${goods.measure}`;
   return `${what}, counted to ${formatAmount(1n, goods.scale)}`;
 }
-function memberName(member, { genesis }) {
-  return safeText(genesis.members[member]?.name ?? "");
+function memberName(member, { epoch }) {
+  return safeText(epoch.members[member]?.name ?? "");
 }
 function amountIn(account, minorUnits, referenced) {
   const { asset } = referenced.account(account);
@@ -4499,18 +4573,25 @@ function plainWords(draft, yours = []) {
   return { ...words2, text: layOut(headingOf(draft), words2) };
 }
 function headingOf({ body, origin }) {
-  return body.ticket ? `Draft ${body.id} of ${origin.name}. It may run under another id, so ask for its outcome with this file.` : `Transaction ${body.id} of ${origin.name}`;
+  return body.ticket ? `Draft ${body.id} of ${origin.name}. It may run under another id, so ask for its outcome with this file.
+Its ticket is ${nameOfTicket(body.ticket)}. Any other draft can settle as well as this one, even if it has the same id and terms.` : `Transaction ${body.id} of ${origin.name}`;
 }
-function windowInWords({ body, referenced, closesMillis }) {
-  const { opensMillis } = windowOf(body.id, referenced.genesis.timing);
+function windowInWords({ body, proofBundle, closesMillis }) {
+  const { opensMillis } = windowOf(body.id, proofBundle.genesis.timing);
   if (body.ticket === void 0) {
     return `It can run from ${instant(opensMillis)} to ${instant(closesMillis)}, and at no other time.`;
   }
   const time = (millis) => instant(millis).replace(/^(.*)T(.{8}).*$/, "$2 UTC on $1");
   return `Its deadline is ${time(closesMillis)}. Once all have signed, whoever has this file can settle it, once, at any moment from ${time(opensMillis)} until then. Until it settles, any party that signs it can call it off.`;
 }
-function cautionsOn({ body, proofBundle }, parties) {
-  const cautions = parties.filter(({ keys }) => keys.keys.filter((key) => body.signers.includes(key)).length < keys.threshold).map(({ name }) => `WARNING: by its proofs, these keys cannot sign for ${name}. If it is yours now, they can.`);
+function cautionsOn({ body, proofBundle, lacksProofsOfHolds }, parties) {
+  const cautions = [
+    ...lacksProofsOfHolds ? ["WARNING: it ends a hold without proving how much that holds, so it cannot be signed."] : [],
+    ...body.signers.filter((key) => body.ticket !== void 0 && !parties.some(({ keys }) => keys.keys.includes(key))).map(
+      (key) => `WARNING: the key ${key.slice(0, 16)} is no party's by its proofs, so whoever signs with it may be unable to call this off.`
+    ),
+    ...parties.filter(({ keys }) => keys.keys.filter((key) => body.signers.includes(key)).length < keys.threshold).map(({ name }) => `WARNING: by its proofs, these keys cannot sign for ${name}. If it is yours now, they can.`)
+  ];
   if (proofBundle.oldestMillis !== void 0) {
     const proven = instant(proofBundle.oldestMillis);
     cautions.push(`Keys are as proven at ${proven} or later. Yours signs for every account above that it controls.`);
@@ -4537,23 +4618,6 @@ function layOut(heading, words2) {
     words2.window,
     ...words2.cautions
   ].join("\n");
-}
-
-// src/gateway/deadline.ts
-var USUAL_TIMEOUT_MILLIS = 3e4;
-async function within(options, run) {
-  const { timeoutMillis = USUAL_TIMEOUT_MILLIS, signal } = options ?? {};
-  const deadline = new AbortController();
-  const end = () => deadline.abort();
-  const timer = setTimeout(end, Math.min(timeoutMillis, 2 ** 31 - 1));
-  if (signal?.aborted) end();
-  signal?.addEventListener("abort", end);
-  try {
-    return await run(deadline.signal);
-  } finally {
-    clearTimeout(timer);
-    signal?.removeEventListener("abort", end);
-  }
 }
 
 // src/proof/receipt.ts
@@ -4741,8 +4805,7 @@ async function lookUp(client, draft, options) {
   }
 }
 async function search(client, draft, options) {
-  const own = () => ({ ...options, signal: AbortSignal.any(options.signal ? [options.signal] : []) });
-  const answers = await Promise.all(draft.keys.map((key) => client.outcome(key, own())));
+  const answers = await Promise.all(draft.keys.map((key) => client.outcome(key, withOwnSignal(options))));
   const deciding = answers.find(hasUsedTicket) ?? answers.find((answer) => "cause" in answer);
   return deciding === void 0 ? { status: "expired" } : decidedBy(deciding);
 }
@@ -5325,7 +5388,7 @@ var CLAIM = {
   keys: list(u16, RecordKey),
   next: optional(RecordKey)
 };
-var Claim2 = struct(CLAIM);
+var ListClaim = struct(CLAIM);
 var AttestedKeys = struct({ ...CLAIM, executors: Signatures });
 var ListProof = checked(
   struct({
@@ -5363,7 +5426,7 @@ function checkList(genesis, selection, cursor, proof) {
 }
 function checkAttested(genesis, seal, stretch) {
   const epoch = genesis.epochAt(epochOf(seal));
-  checkQuorum(epoch.execution, epoch.bytesToSign("list", hash, hashOf("list", Claim2, stretch)), stretch.executors);
+  checkQuorum(epoch.execution, epoch.bytesToSign("list", hash, hashOf("list", ListClaim, stretch)), stretch.executors);
 }
 function recordsIn({ stretches, leaves, path, seal }) {
   const hashes = leaves.map(({ slot, leaf }) => ({ index: slot, hash: hashOf("leaf", RegisterLeaf, leaf) }));
@@ -6172,13 +6235,16 @@ var GranaryClient = class {
   }
   /** A page of a member's accounts, an asset's holders or an account's holds, proven complete. */
   async list(selection, page = {}, options) {
-    const floor = await this.#floor.height();
-    const believe = byProof((proof) => {
-      const read = verifyListPage(this.genesis, selection, page.cursor, proof);
-      requireAtFloor(read.value.floorHeight, floor);
+    const path = pathOfList(selection, page);
+    const believe = (reply, floor) => {
+      const read = byProof((proof) => verifyListPage(this.genesis, selection, page.cursor, proof))(reply);
+      if (read !== void 0 && !read.historic) requireAtFloor(read.value.floorHeight, floor);
       return read;
+    };
+    return within(options, async (signal) => {
+      await this.#subjectOf(selection, { ...options, signal });
+      return this.#read(`a list of ${selection.type}`, path, unlessProblem(believe), { ...options, signal });
     });
-    return this.#read(`a list of ${selection.type}`, pathOfList(selection, page), unlessProblem(believe), options);
   }
   /**
    * Every entry of a period, with its opening and closing balance. A period that has not ended is cut at the seal's time.
@@ -6229,6 +6295,11 @@ var GranaryClient = class {
   async returnOf(entry, amount, options) {
     const { proof } = await this.feed(entry.member, entry.sequence, options);
     return returnOfFirst(this.genesis, decode(FeedProof, proof), entry.account, amount);
+  }
+  /** Whoever may read a list may read this record too. */
+  #subjectOf(selection, options) {
+    if (selection.type === "holds") return this.account(selection.account, options);
+    return selection.type === "holders" ? this.asset(selection.asset, options) : this.book(selection.member, options);
   }
   /** Any member's customer can use up a key of the same name there, so an outcome means nothing without its member. */
   #requireMember() {
@@ -6309,7 +6380,7 @@ var GranaryClient = class {
   }
   async #read(about, path, verify, options, maxBytes) {
     const believeAt = (floor) => async (reply, deadline) => {
-      const read2 = verify(reply);
+      const read2 = verify(reply, floor);
       if (read2 === void 0) return void 0;
       requirePresent(read2.historic);
       requireAtFloor(read2.height, floor);
@@ -6343,7 +6414,7 @@ function byProof(verify) {
   };
 }
 function unlessProblem(believe) {
-  return (reply) => reply.code === void 0 ? believe(reply) : void 0;
+  return (reply, floor) => reply.code === void 0 ? believe(reply, floor) : void 0;
 }
 
 // src/ledger/numbering.ts
@@ -6359,6 +6430,10 @@ var AccountNumbering = class {
   members;
   openerOf(account) {
     return Number(this.#isInLaterBlock(account) ? (account - FIRST_BLOCK) / BLOCK : account % BigInt(this.founders));
+  }
+  /** Whether the number is a founder's only until a later member is admitted, and takes its block. */
+  isKeptForLaterMember(account) {
+    return account >= blockOf(this.members);
   }
   /** The member's lowest number above this one. After its last, that is one from the middle of its numbers. */
   nextAfter(member, account) {

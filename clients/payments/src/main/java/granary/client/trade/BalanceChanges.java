@@ -8,6 +8,7 @@ import granary.protocol.transaction.Operation;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +36,9 @@ final class BalanceChanges {
 
     private final ReferencedRecords referenced;
     private final Map<Long, Change> byAccount = new LinkedHashMap<>();
+
+    /** A position's account needs no proof, since the ledger refuses one that does not hold the house's asset. */
+    private final Map<Long, Long> houseOfPosition = new HashMap<>();
 
     BalanceChanges(List<Operation> operations, ReferencedRecords referenced) {
         this.referenced = referenced;
@@ -67,9 +71,14 @@ final class BalanceChanges {
             }
             case Operation.OpenAccount opening -> {
                 note(opening.account(), "is opened");
-                if (referenced.needsConsent(opening)) {
+                if (referenced.mayNeedConsent(opening)) {
                     noteIssuer(
-                            opening.asset(), "lets account %d hold %s".formatted(opening.account(), opening.asset()));
+                            opening.asset(),
+                            "lets account %d hold %s%s"
+                                    .formatted(
+                                            opening.account(),
+                                            opening.asset(),
+                                            referenced.needsConsent(opening) ? "" : " if its keys sign"));
                 }
             }
             case Operation.SetStatus change -> note(change.account(), "becomes " + change.status());
@@ -92,9 +101,23 @@ final class BalanceChanges {
                         .map(position -> BigInteger.valueOf(Math.max(0, position.amount())))
                         .reduce(BigInteger.ZERO, BigInteger::add);
                 note(house, "is the house that passes %s from debtors to creditors".formatted(amount(paid, house)));
+                positions.forEach(position -> add(house, position));
             }
             case Operation.IssuerControl control -> noteIssuer(control.asset(), decision(control));
         }
+    }
+
+    private void add(long house, NetPosition position) {
+        long account = position.account();
+        houseOfPosition.put(account, house);
+        BigInteger paid = BigInteger.valueOf(position.amount()).negate().max(BigInteger.ZERO);
+        add(account, Flow.PAYS_HELD, paid);
+        add(account, Flow.GETS, BigInteger.valueOf(position.amount()));
+        position.hold().flatMap(referenced::termsAtHand).ifPresent(terms -> {
+            BigInteger rest = BigInteger.valueOf(terms.amount()).subtract(paid);
+            add(account, Flow.GETS_BACK, rest);
+            add(house, Flow.IS_NO_LONGER_PROMISED, rest);
+        });
     }
 
     private static String decision(Operation.IssuerControl control) {
@@ -120,7 +143,13 @@ final class BalanceChanges {
     }
 
     private void add(long account, Flow flow, long amount) {
-        of(account).sums().merge(flow, BigInteger.valueOf(amount), BigInteger::add);
+        add(account, flow, BigInteger.valueOf(amount));
+    }
+
+    private void add(long account, Flow flow, BigInteger amount) {
+        if (amount.signum() > 0) {
+            of(account).sums().merge(flow, amount, BigInteger::add);
+        }
     }
 
     private void note(long account, String event) {
@@ -132,7 +161,9 @@ final class BalanceChanges {
     }
 
     private String amount(BigInteger minorUnits, long account) {
-        AssetId asset = referenced.account(account).asset();
+        AssetId asset = referenced
+                .account(houseOfPosition.getOrDefault(account, account))
+                .asset();
         return Amounts.grouped(minorUnits, referenced.scale(asset)) + " " + asset;
     }
 }

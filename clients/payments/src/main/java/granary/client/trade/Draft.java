@@ -11,6 +11,7 @@ import granary.protocol.crypto.Signer;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.ProtocolVersions;
 import granary.protocol.genesis.Signable;
+import granary.protocol.register.RecordKey;
 import granary.protocol.transaction.Authorisation;
 import granary.protocol.transaction.Operation;
 import granary.protocol.transaction.References;
@@ -48,6 +49,9 @@ public final class Draft {
     Draft(TransactionBody body, ProofBundle known, Map<PublicKey, Signature> signatures) {
         requireActive(body, known);
         bodies = BodySeries.from(body, known.genesis().timing());
+        if (body.ticket() != null) {
+            NamedHolds.requireNoneOfSeries(bodies);
+        }
         int signedBytes = body.encode().length + body.signers().size() * Authorisation.encodedBytes(0, bodies.size());
         if (signedBytes > body.maxSignedBytes()) {
             throw tooLarge();
@@ -56,6 +60,7 @@ public final class Draft {
         this.signatures = Map.copyOf(signatures);
         proofBundle = known.extract();
         referenced = ReferencedRecords.of(body, proofBundle);
+        NamedHolds.cleared(body).stream().filter(known::hasAtHand).forEach(proofBundle::proofOf);
         parties = new RequiredSigners(body.operations(), referenced, body.signers()).all();
         // One key governs many accounts, so under any other origin a signature could use up a bystander's id. So it
         // could under an account that the body says it opens, since no proof shows that this is new.
@@ -89,6 +94,32 @@ public final class Draft {
             ProofBundle proofBundle,
             Wallet wallet,
             Collection<PublicKey> preferred) {
+        TransactionBody body = bodyOf(id, operations, reference, memo, proofBundle, wallet, preferred);
+        List<RecordKey> holds = NamedHolds.cleared(body);
+        proofBundle.fetch(holds);
+        holds.forEach(key -> proofBundle.hold(((RecordKey.OfHold) key).id()));
+        return new Draft(body, proofBundle, Map.of());
+    }
+
+    /** Does the same for a caller that signs the body itself and shows it to nobody, and so needs no proofs of the holds that it clears. */
+    public static Draft toSignAtOnce(
+            TransactionId id,
+            List<Operation> operations,
+            String reference,
+            Bytes memo,
+            ProofBundle records,
+            Wallet wallet) {
+        return new Draft(bodyOf(id, operations, reference, memo, records, wallet, List.of()), records, Map.of());
+    }
+
+    private static TransactionBody bodyOf(
+            TransactionId id,
+            List<Operation> operations,
+            String reference,
+            Bytes memo,
+            ProofBundle proofBundle,
+            Wallet wallet,
+            Collection<PublicKey> preferred) {
         if (memo.length() > Transaction.MAX_BYTES) {
             throw tooLarge();
         }
@@ -103,7 +134,7 @@ public final class Draft {
         }
         var parties = new RequiredSigners(operations, ReferencedRecords.of(operations, proofBundle), preferred);
         List<PublicKey> signers = parties.chooseKeys(wallet);
-        var body = new TransactionBody(
+        return new TransactionBody(
                 TransactionBody.networkTag(proofBundle.genesis()),
                 id,
                 parties.origin(),
@@ -111,7 +142,6 @@ public final class Draft {
                 operations,
                 reference,
                 memo);
-        return new Draft(body, proofBundle, Map.of());
     }
 
     /** Drafts a body again under another id. It names the same keys, as far as the accounts still have them, and proves each returned payment afresh. */
@@ -167,6 +197,16 @@ public final class Draft {
         return new Draft(body, proofBundle.confirmedBy(present), signatures);
     }
 
+    /** Whether it clears a hold of which it has no proof, as a file of release 0.5 does. It cannot then be signed, since nobody is told what it ends. */
+    public boolean lacksProofsOfHolds() {
+        return !NamedHolds.cleared(body).stream().allMatch(proofBundle::hasAtHand);
+    }
+
+    /** Returns this draft with those proofs, as far as the ledger has the holds. */
+    public Draft withHoldsFrom(ProofBundle present) {
+        return new Draft(body, proofBundle.with(NamedHolds.cleared(body), present), signatures);
+    }
+
     public ObjectNode toJson() {
         return DraftFile.write(this);
     }
@@ -176,9 +216,6 @@ public final class Draft {
      * opens. {@link DraftSettler} submits it, looks it up and calls it off.
      */
     public Draft until(long deadlineMillis) {
-        if (referenced.usesOwnHold()) {
-            throw Reason.MALFORMED.because("a draft with a deadline cannot name a hold that it places itself");
-        }
         return new Draft(body.withTicket(ticketUntil(deadlineMillis)), proofBundle, Map.of());
     }
 
@@ -255,6 +292,10 @@ public final class Draft {
     }
 
     public Draft signedBy(List<Signer> signers) {
+        if (lacksProofsOfHolds()) {
+            throw Reason.BAD_DRAFT.because(
+                    "it ends a hold without proving how much that holds, so it is not signed. Have it drafted again");
+        }
         var more = new HashMap<>(signatures);
         for (Signer signer : signers) {
             if (!body.signers().contains(signer.publicKey())) {
@@ -276,12 +317,7 @@ public final class Draft {
 
     /** Returns the signed transaction that has one of the {@link #keys}. */
     public Transaction transaction(TransactionKey key) {
-        List<PublicKey> missing = missing();
-        if (!missing.isEmpty()) {
-            throw Reason.MISSING_SIGNER.because(missing.stream()
-                    .map(this::nameOf)
-                    .collect(Collectors.joining(", ", "it is not yet signed by ", consentAdvice())));
-        }
+        requireAllAmong(List.copyOf(signatures.keySet()));
         int index = keys.indexOf(key);
         return Transaction.of(
                 bodies.get(index),
@@ -291,21 +327,19 @@ public final class Draft {
                         .toList());
     }
 
+    /** Throws an error that names each of the body's signers that is not among these. */
+    public void requireAllAmong(List<PublicKey> signing) {
+        if (!signing.containsAll(body.signers())) {
+            throw Reason.MISSING_SIGNER.because(body.signers().stream()
+                    .filter(key -> !signing.contains(key))
+                    .map(this::nameOf)
+                    .collect(Collectors.joining(", ", "it is not yet signed by ", referenced.consentAdvice(signing))));
+        }
+    }
+
     /** Returns a sentence to append to an error if an issuer has yet to consent to an opening, and otherwise nothing. */
     public String consentAdvice() {
-        for (Operation operation : body.operations()) {
-            if (operation instanceof Operation.OpenAccount opening && referenced.needsConsent(opening)) {
-                long issuer = referenced.asset(opening.asset()).issuer();
-                if (!referenced.account(issuer).keys().isSatisfiedBy(List.copyOf(signatures.keySet()))) {
-                    return ". %s is restricted: its issuer, account %d, must sign a draft of this opening, or consent to member %d as a whole"
-                            .formatted(
-                                    opening.asset(),
-                                    issuer,
-                                    referenced.account(opening.account()).member());
-                }
-            }
-        }
-        return "";
+        return referenced.consentAdvice(List.copyOf(signatures.keySet()));
     }
 
     /** Describes a key by its first digits and the parties for which it signs. */

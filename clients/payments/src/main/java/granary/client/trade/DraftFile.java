@@ -3,21 +3,21 @@ package granary.client.trade;
 import granary.client.file.HandoverFile;
 import granary.client.trade.TradeException.Reason;
 import granary.protocol.codec.Encodable;
-import granary.protocol.codec.LayoutReader;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.crypto.Ed25519;
 import granary.protocol.crypto.PublicKey;
 import granary.protocol.crypto.Signature;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.register.RecordProof;
+import granary.protocol.state.Seal;
+import granary.protocol.transaction.NetPosition;
 import granary.protocol.transaction.TransactionBody;
-import granary.protocol.verify.Verdict;
+import granary.protocol.verify.Verified;
 import granary.protocol.verify.Verifier;
 import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Function;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.JsonNodeFactory;
@@ -26,8 +26,8 @@ import tools.jackson.databind.node.ObjectNode;
 /** Writes and verifies a draft as JSON. Unknown fields are refused, so the file cannot claim what its body does not. */
 final class DraftFile {
     private static final String FORMAT = "granary-draft-1";
-    /** No operation needs more than a hold, its four accounts, their assets and a book. */
-    private static final int MAX_PROOFS = 8 * TransactionBody.MAX_OPERATIONS;
+    /** No operation needs more than a hold, its four accounts, their assets and a book, apart from a hold for each position. */
+    private static final int MAX_PROOFS = 8 * TransactionBody.MAX_OPERATIONS + NetPosition.MAX_IN_TRANSACTION;
 
     private DraftFile() {}
 
@@ -76,8 +76,7 @@ final class DraftFile {
         Map<PublicKey, Signature> signatures = signatures(in.list("signatures"), body);
         var proofs = new StrictJsonObject(in.get("proofs"));
         Verifier own = proofs.has("handovers") ? HandoverFile.follow(proofs.get("handovers"), verifier) : verifier;
-        var proofBundle =
-                ProofBundle.of(own.epoch(), proofs(proofs.list("records"), RecordProof::read, own.register()::record));
+        var proofBundle = ProofBundle.of(own.epoch(), verified(proofs.list("records"), own));
         proofs.requireAllRead();
         in.requireAllRead();
         var draft = new Draft(body, proofBundle, signatures);
@@ -101,13 +100,19 @@ final class DraftFile {
         return signatures;
     }
 
-    private static <T> List<T> proofs(
-            List<JsonNode> items, Function<LayoutReader, T> read, Function<T, Verdict<T>> verify) {
+    /** The proofs of a clearing's holds share a few seals, each of which is verified once. */
+    private static List<RecordProof> verified(List<JsonNode> items, Verifier verifier) {
         MalformedException.require(items.size() <= MAX_PROOFS, "it has more proofs than a transaction can need");
-        return items.stream()
-                .map(item -> StrictJsonObject.decoded(item, "proofs", read))
-                .map(proof -> verify.apply(proof).orThrow().value())
+        List<RecordProof> proofs = items.stream()
+                .map(item -> StrictJsonObject.decoded(item, "proofs", RecordProof::read))
                 .toList();
+        var seals = new HashMap<Seal, Verified<Seal>>();
+        for (RecordProof proof : proofs) {
+            Verified<Seal> seal = seals.computeIfAbsent(
+                    proof.seal(), each -> verifier.execution().seal(each).orThrow());
+            var _ = verifier.register().records(seal, proof.proven()).orThrow();
+        }
+        return proofs;
     }
 
     private static String base64(Encodable value) {

@@ -1,10 +1,12 @@
 package granary.client.trade;
 
 import granary.protocol.crypto.PublicKey;
+import granary.protocol.register.Account;
 import granary.protocol.register.Asset;
 import granary.protocol.register.RecordKey;
 import granary.protocol.register.RecordProof;
 import granary.protocol.transaction.Keyring;
+import granary.protocol.transaction.Ticket;
 import granary.protocol.transaction.TransactionBody;
 import java.time.Instant;
 import java.time.ZoneOffset;
@@ -74,8 +76,8 @@ public final class DraftSummary {
         var own = new ArrayList<String>();
         var others = new ArrayList<String>();
         new BalanceChanges(body.operations(), referenced).words().forEach((account, change) -> {
-            Keyring keys = referenced.account(account).keys();
-            if (Collections.disjoint(keys.keys(), yours)) {
+            Keyring keys = referenced.accountAtHand(account).map(Account::keys).orElse(null);
+            if (keys == null || Collections.disjoint(keys.keys(), yours)) {
                 others.add("Account %d %s.".formatted(account, change));
             } else {
                 own.add(sharing(keys)
@@ -123,9 +125,17 @@ public final class DraftSummary {
         return lines;
     }
 
-    /** Returns warnings about keys. An account's keys are the one thing here that an old proof can get wrong. */
+    /** Returns warnings about what the proofs leave open. Whose keys are whose is the one thing here that an old proof can get wrong. */
     public List<String> cautions() {
         var cautions = new ArrayList<String>();
+        if (draft.lacksProofsOfHolds()) {
+            cautions.add("WARNING: it ends a hold without proving how much that holds, so it cannot be signed.");
+        }
+        body.signers().stream()
+                .filter(key -> draft.hasDeadline() && draft.signedForBy(key).isEmpty())
+                .forEach(key -> cautions.add(
+                        "WARNING: the key %s is no party's by its proofs, so whoever signs with it may be unable to call this off."
+                                .formatted(key.toString().substring(0, 16))));
         draft.parties().stream()
                 .filter(party -> !party.keys().isSatisfiedBy(body.signers()))
                 .forEach(party -> cautions.add(
@@ -152,11 +162,7 @@ public final class DraftSummary {
      * scroll the rest away nor pass for a part of it.
      */
     public String text() {
-        var lines = new ArrayList<>(List.of(
-                draft.hasDeadline()
-                        ? "Draft %s of %s. It may run under another id, so ask for its outcome with this file."
-                                .formatted(body.id(), draft.origin())
-                        : "Transaction %s of %s".formatted(body.id(), draft.origin())));
+        var lines = new ArrayList<>(heading());
         lines.addAll(draftersText());
         List<String> operations = operations();
         section(
@@ -196,6 +202,17 @@ public final class DraftSummary {
             draft.signedForBy(key).forEach(party -> parties.add(party.toString()));
         }
         return json.put("words", text());
+    }
+
+    private List<String> heading() {
+        Ticket ticket = body.ticket();
+        return ticket == null
+                ? List.of("Transaction %s of %s".formatted(body.id(), draft.origin()))
+                : List.of(
+                        "Draft %s of %s. It may run under another id, so ask for its outcome with this file."
+                                .formatted(body.id(), draft.origin()),
+                        "Its ticket is %s. Any other draft can settle as well as this one, even if it has the same id and terms."
+                                .formatted(ticket.name()));
     }
 
     /** Anybody can open an account that lists the reader's key, so one key does not make an account the reader's. */

@@ -36,8 +36,7 @@ public final class OperationDescriptions {
                 "Issue %s to %s.".formatted(amount(amount, id), account(to));
             case Operation.Redeem(AssetId id, long from, long amount) ->
                 "Redeem %s from %s.".formatted(amount(amount, id), account(from));
-            case Operation.OpenAccount(long number, AssetId id, Keyring keys) ->
-                "Open %s to hold %s, under %s.%s".formatted(account(number), id, of(keys), warning(id));
+            case Operation.OpenAccount opening -> opening(opening);
             case Operation.SetStatus(long number, AccountStatus status) ->
                 switch (status) {
                     case OPEN -> "Thaw %s.".formatted(account(number));
@@ -45,7 +44,8 @@ public final class OperationDescriptions {
                     case CLOSED -> "Close %s, for good.".formatted(account(number));
                 };
             case Operation.Rekey(long number, Keyring keys) ->
-                "Put %s under %s, in place of its present keys.".formatted(account(number), of(keys));
+                "Put %s under %s, in place of its present keys. If it is frozen, its member's signature allows this."
+                        .formatted(account(number), of(keys));
             case Operation.Return back ->
                 "Return %s from %s to %s, of payment %s (entry %d)."
                         .formatted(
@@ -107,6 +107,21 @@ public final class OperationDescriptions {
         return referenced == null ? "" : warning(asset, referenced.asset(asset).powers());
     }
 
+    private String opening(Operation.OpenAccount opening) {
+        AssetId id = opening.asset();
+        var words = new StringBuilder("Open %s to hold %s, under %s.%s"
+                .formatted(account(opening.account()), id, of(opening.keys()), warning(id)));
+        if (referenced != null && referenced.mayNeedConsent(opening)) {
+            words.append(" A signature by the keys of account %d, the issuer, is its consent to this account."
+                    .formatted(referenced.asset(id).issuer()));
+        }
+        if (referenced != null && referenced.mayChangeMember(opening)) {
+            words.append(
+                    " A member that is admitted later may get this number, and the account would then be at that member.");
+        }
+        return words.toString();
+    }
+
     private String hold(Operation.PlaceHold terms) {
         return "Hold %s in %s for %s. It can be paid out by %s and released by %s, and %s. The payee and the payer's member together can release it too.%s"
                 .formatted(
@@ -143,16 +158,27 @@ public final class OperationDescriptions {
 
     private String clearing(Operation.Clear clear) {
         var words = new StringBuilder(
-                "Clear these positions through %s. Each hold ends, and gives back what it has not paid."
+                "Clear these positions through %s. Each hold ends, and gives back what it has not paid. From version 4 of the protocol on, the house keeps what an account cannot be paid."
                         .formatted(account(clear.house())));
         for (NetPosition position : clear.positions()) {
             String amount = amount(position.amount(), clear.house());
             words.append("\n     Account ").append(position.account());
             words.append(position.amount() < 0 ? " pays " + amount.substring(1) : " gets " + amount);
-            position.hold().ifPresent(hold -> words.append(", with hold ").append(hold));
+            position.hold()
+                    .ifPresent(hold -> words.append(", with hold ").append(hold).append(worth(hold, clear.house())));
             words.append('.');
         }
         return words.toString();
+    }
+
+    private String worth(HoldId hold, long house) {
+        if (referenced == null) {
+            return "";
+        }
+        return referenced
+                .termsAtHand(hold)
+                .map(terms -> " of %s, which ends".formatted(amount(terms.amount(), house)))
+                .orElse(" of AN UNPROVEN AMOUNT, which ends");
     }
 
     private String member(int number) {

@@ -26,6 +26,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 
@@ -132,21 +133,23 @@ public final class ProofBundle implements StepAccounts.Records {
 
     /** Makes a bundle that has these verified proofs and can fetch no more. */
     static ProofBundle of(Epoch known, List<RecordProof> records) {
-        return new ProofBundle(
+        var bundle = new ProofBundle(
                 known.genesis(),
                 () -> known,
                 () -> known.at(records.stream()
+                        .filter(proof -> !(proof.key() instanceof RecordKey.OfHold))
                         .mapToLong(proof -> proof.seal().epoch())
                         .max()
                         .orElse(known.number())),
-                key -> records.stream()
-                        .filter(proof -> proof.key().equals(key))
-                        .findFirst()
-                        .orElseThrow(() -> Reason.BAD_DRAFT.because(
-                                key instanceof RecordKey.OfAccount(long number)
-                                        ? "it has no proof of account " + number
-                                        : "it has no proof of an asset or hold that it names")),
+                key -> {
+                    throw Reason.BAD_DRAFT.because(
+                            key instanceof RecordKey.OfAccount(long number)
+                                    ? "it has no proof of account " + number
+                                    : "it has no proof of an asset or hold that it names");
+                },
                 NO_ENTRIES);
+        records.forEach(proof -> bundle.records.putIfAbsent(proof.key(), proof));
+        return bundle;
     }
 
     public Genesis genesis() {
@@ -158,7 +161,7 @@ public final class ProofBundle implements StepAccounts.Records {
         return known.get();
     }
 
-    /** The epoch whose members a draft with these proofs names, whatever charters have followed. */
+    /** The epoch whose members a draft with these proofs names, whatever charters have followed. Proofs of holds may be added later, and do not count. */
     Epoch epochOfProofs() {
         return ofProofs.get();
     }
@@ -251,20 +254,42 @@ public final class ProofBundle implements StepAccounts.Records {
         return extract;
     }
 
+    /** Whether the record is proven to exist, with no further look-up. */
+    boolean hasAtHand(RecordKey key) {
+        RecordProof proof = records.get(key);
+        return proof != null && proof.record().isPresent();
+    }
+
+    /** Makes a bundle that has this one's proofs, and the present's of whichever of these records it lacks. */
+    ProofBundle with(List<RecordKey> keys, ProofBundle present) {
+        List<RecordKey> lacking = keys.stream().filter(key -> !hasAtHand(key)).toList();
+        present.fetch(lacking);
+        var more =
+                new ProofBundle(genesis, lacking.isEmpty() ? known : present.known, ofProofs, this::proofOf, entries);
+        more.records.putAll(records);
+        lacking.forEach(key -> more.records.put(key, present.proofOf(key)));
+        return more;
+    }
+
     /** Makes a bundle that reads from this one, but gives a proof of an ended epoch only if the present bears it out. */
     ProofBundle confirmedBy(ProofBundle present) {
-        return new ProofBundle(
+        Predicate<RecordProof> hasEnded = proof -> proof.seal().epoch() < epoch().number();
+        var confirmed = new ProofBundle(
                 genesis,
                 known,
                 ofProofs,
                 key -> {
                     RecordProof proof = proofOf(key);
-                    if (proof.seal().epoch() < epoch().number()) {
+                    if (hasEnded.test(proof)) {
                         proof.record().ifPresent(present::requireSameFixedFacts);
                     }
                     return proof;
                 },
                 entries);
+        present.fetch(
+                records.values().stream().filter(hasEnded).map(RecordProof::key).toList());
+        confirmed.fetch(List.copyOf(records.keySet()));
+        return confirmed;
     }
 
     private void requireSameFixedFacts(RegisterRecord claimed) {

@@ -2,9 +2,11 @@ package granary.client.trade;
 
 import granary.client.trade.TradeException.Reason;
 import granary.protocol.crypto.Hash;
+import granary.protocol.crypto.PublicKey;
 import granary.protocol.genesis.Epoch;
 import granary.protocol.register.Account;
 import granary.protocol.register.Asset;
+import granary.protocol.register.RecordKey;
 import granary.protocol.statement.EntryProof;
 import granary.protocol.transaction.AccountStatus;
 import granary.protocol.transaction.AssetId;
@@ -15,9 +17,10 @@ import granary.protocol.transaction.Operation;
 import granary.protocol.transaction.Origins;
 import granary.protocol.transaction.TransactionBody;
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -32,10 +35,9 @@ final class ReferencedRecords {
     /** The assets whose consents the operations so far have changed. */
     private final Map<AssetId, Asset> changed = new HashMap<>();
 
-    private final Set<Long> needingConsent = new HashSet<>();
+    private final Set<Long> needingConsent = new LinkedHashSet<>();
     private final Map<HoldId, Operation.PlaceHold> placed = new HashMap<>();
 
-    private boolean usesOwnHold;
     private boolean hasReturn;
     private int positions;
 
@@ -102,9 +104,33 @@ final class ReferencedRecords {
         return opened.containsKey(account);
     }
 
-    /** Whether the issuer must sign this opening, at its place among the operations. */
+    /** Whether the issuer must sign this opening, at its place among the operations, if the asset is still as its proof shows. */
     boolean needsConsent(Operation.OpenAccount opening) {
         return needingConsent.contains(opening.account());
+    }
+
+    /** Whether the issuer could ever have to sign this opening, which no later change to the asset alters. */
+    boolean mayNeedConsent(Operation.OpenAccount opening) {
+        return asset(opening.asset()).powers().consent()
+                && (account(opening.account()).member() != opening.asset().member() || mayChangeMember(opening));
+    }
+
+    /** Whether a charter can give this number to a new member before the opening runs. */
+    boolean mayChangeMember(Operation.OpenAccount opening) {
+        return epoch().numbering().isKeptForLaterMember(opening.account());
+    }
+
+    /** Returns a sentence to append to an error if these keys lack an issuer's consent to an opening, and otherwise nothing. */
+    String consentAdvice(List<PublicKey> signing) {
+        for (long number : needingConsent) {
+            Account opening = account(number);
+            long issuer = asset(opening.asset()).issuer();
+            if (!account(issuer).keys().isSatisfiedBy(signing)) {
+                return ". %s is restricted: its issuer, account %d, must sign a draft of this opening, or consent to member %d as a whole"
+                        .formatted(opening.asset(), issuer, opening.member());
+            }
+        }
+        return "";
     }
 
     Asset asset(AssetId id) {
@@ -118,13 +144,21 @@ final class ReferencedRecords {
 
     Operation.PlaceHold terms(HoldId id) {
         Operation.PlaceHold terms = placed.get(id);
-        usesOwnHold |= terms != null;
         return terms != null ? terms : proofBundle.hold(id).terms();
     }
 
-    /** Whether an operation names a hold that an earlier one places, and so depends on the id. */
-    boolean usesOwnHold() {
-        return usesOwnHold;
+    /** Returns a hold's terms if they are known without a look-up. */
+    Optional<Operation.PlaceHold> termsAtHand(HoldId id) {
+        return placed.containsKey(id) || proofBundle.hasAtHand(new RecordKey.OfHold(id))
+                ? Optional.of(terms(id))
+                : Optional.empty();
+    }
+
+    /** Returns an account if it is known without a look-up. */
+    Optional<Account> accountAtHand(long number) {
+        return opened.containsKey(number) || proofBundle.hasAtHand(new RecordKey.OfAccount(number))
+                ? Optional.of(account(number))
+                : Optional.empty();
     }
 
     EntryProof payment(long account, long sequence) {
@@ -168,7 +202,7 @@ final class ReferencedRecords {
         account(terms.releaser());
     }
 
-    /** The positions' accounts and holds need no proof, since none of them signs, and the ledger refuses any of another asset. */
+    /** The positions' accounts need no proof, since none of them signs, and the ledger refuses any of another asset. */
     private void requireBalanced(Operation.Clear clear) {
         AssetId asset = account(clear.house()).asset();
         int scale = scale(asset);
@@ -185,7 +219,6 @@ final class ReferencedRecords {
                 throw Reason.BAD_AMOUNT.because(
                         "account %d is not paid, so its position needs a hold".formatted(position.account()));
             }
-            usesOwnHold |= position.hold().filter(placed::containsKey).isPresent();
         }
     }
 

@@ -7,7 +7,10 @@
  *
  * <p>A signer trusts neither the drafter nor whoever signed before. So a draft holds no description, only the body's
  * bytes and proofs. A proof may be old, but what the summary says of amounts rests only on what never changes: an
- * account's asset and member, an asset's goods and scale, and a hold's terms.
+ * account's asset and member, an asset's goods, scale, issuer and powers, and a hold's terms. Where the meaning of a
+ * signature depends on anything else, such as a restriction or a freeze, the words cover every case.
+ *
+ * <p>Each rule about drafts is in the constructor of {@code Draft}, which a drafter's body and a stranger's file both pass.
  */
 @NullMarked
 package granary.client.trade;

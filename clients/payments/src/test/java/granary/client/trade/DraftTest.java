@@ -174,7 +174,7 @@ class DraftTest {
                 .contains("under the key " + key("thief"));
         assertThat(words.changes().subList(0, 2))
                 .containsExactly(
-                        "YOUR account 1001 PASSES TO WHOEVER HOLDS ITS NEW KEYS, and pays 12.50 USD@0, and sets aside 3.00 USD@0.",
+                        "YOUR account 1001 PASSES TO WHOEVER HOLDS ITS NEW KEYS, and pays 12.50 USD@0, and pays 1.50 USD@0 that was held, and sets aside 3.00 USD@0, and gets back up to 88.50 USD@0 that was held.",
                         "YOUR account 1003 pays 1.000 WHEAT@0, and pays 2.000 WHEAT@0 that was held, and gets back up to 9.000 WHEAT@0 that was held.");
     }
 

@@ -122,7 +122,7 @@ final class TradeStory {
         if (version >= 3) {
             useThirdVersion();
         }
-        seal = seal(ledger.head());
+        seal = seal(genesis, ledger.head());
     }
 
     private void useThirdVersion() {
@@ -151,7 +151,7 @@ final class TradeStory {
                         List.of("member:0"),
                         new SetStatus(4, AccountStatus.OPEN),
                         new ReleaseHold(lien)));
-        Seal earlier = seal(ledger.head());
+        Seal earlier = seal(genesis, ledger.head());
         run(sign(3, List.of("account:3"), Fixture.returnOf(blocks, 4, 1, 2, earlier.executors(), genesis)));
     }
 
@@ -229,16 +229,16 @@ final class TradeStory {
         return transactions.getLast();
     }
 
-    private Seal seal(LedgerHead head) {
+    static Seal seal(Genesis genesis, LedgerHead head) {
         Vote vote = Vote.toFinalize(head.header().view(), head.header().digest());
         return new Seal(
                 head.attestation(),
-                signedBy(Layer.EXECUTION, 2, head.attestation()),
-                new VoteCertificate(vote, signedBy(Layer.ORDERING, 3, vote)),
+                signedBy(genesis, Layer.EXECUTION, 2, head.attestation()),
+                new VoteCertificate(vote, signedBy(genesis, Layer.ORDERING, 3, vote)),
                 head.state());
     }
 
-    private CommitteeSignatures signedBy(Layer layer, int count, Signable statement) {
+    private static CommitteeSignatures signedBy(Genesis genesis, Layer layer, int count, Signable statement) {
         return new CommitteeSignatures(IntStream.range(0, count)
                 .mapToObj(index -> new CommitteeSignatures.Entry(
                         index, key(new NodeId(layer, index).toString()).sign(genesis.bytesToSign(statement))))
@@ -250,7 +250,7 @@ final class TradeStory {
                 threshold, Stream.of(names).map(name -> key(name).publicKey()).toList());
     }
 
-    private static Signer key(String name) {
+    static Signer key(String name) {
         return Ed25519.SCHEME.signer(Arrays.copyOf(name.getBytes(StandardCharsets.UTF_8), 32));
     }
 }

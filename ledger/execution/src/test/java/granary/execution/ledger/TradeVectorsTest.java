@@ -133,7 +133,7 @@ class TradeVectorsTest {
                 .hasSize(isThird ? kindsOf(Operation.class) : 10);
     }
 
-    private static int kindsOf(Class<?> type) {
+    static int kindsOf(Class<?> type) {
         return type.isSealed()
                 ? Stream.of(type.getPermittedSubclasses())
                         .mapToInt(TradeVectorsTest::kindsOf)

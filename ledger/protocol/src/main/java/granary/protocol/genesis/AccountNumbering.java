@@ -21,6 +21,11 @@ public record AccountNumbering(int founders, int members) {
                 : Math.floorMod(account, founders);
     }
 
+    /** Whether the number is a founder's only until a later member is admitted, and takes its block. */
+    public boolean isKeptForLaterMember(long account) {
+        return account >= blockOf(members);
+    }
+
     /** The ledger's number for the account that the member itself numbers so, counting from 0. */
     public long numberOf(int member, long serial) {
         return (member < founders ? member : blockOf(member)) + serial * stepOf(member);

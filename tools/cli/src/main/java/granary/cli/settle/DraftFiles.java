@@ -58,7 +58,10 @@ final class DraftFiles {
 
     /** Signs the draft as the file has it by now, so that no signature which another has added since it was shown is lost. */
     static Draft sign(Draft shown, List<Signer> signers, Path file) {
-        return update(shown, file, present -> present.signedBy(signers));
+        return update(
+                shown,
+                file,
+                present -> present.withHoldsFrom(shown.proofBundle()).signedBy(signers));
     }
 
     private static Draft update(Draft shown, Path file, UnaryOperator<Draft> change) {

@@ -1,10 +1,13 @@
 package granary.cli.settle;
 
+import granary.cli.folder.ClientSession;
 import granary.cli.folder.KeyNames;
 import granary.cli.folder.LedgerAccess;
 import granary.cli.terminal.CommonOptions;
+import granary.cli.terminal.TimeoutOption;
 import granary.client.trade.Draft;
 import granary.client.trade.DraftSummary;
+import granary.client.trade.TradeException;
 import granary.custody.KeyFolder;
 import granary.protocol.crypto.Signer;
 import granary.protocol.genesis.GenesisFile;
@@ -44,8 +47,23 @@ final class DraftReader {
             return new Opened(draft, given.isEmpty() ? namedIn(draft, new KeyFolder(common.dir())) : given);
         }
         try (LedgerAccess ledger = LedgerAccess.open(common.dir())) {
-            Draft draft = DraftFiles.read(file, ledger.epoch());
+            Draft draft = withHolds(DraftFiles.read(file, ledger.epoch()), ledger);
             return new Opened(draft, given.isEmpty() ? draft.signersIn(ledger.wallet()) : given);
+        }
+    }
+
+    /** Only a clearing that lacks the proofs of its holds needs the network. */
+    private static Draft withHolds(Draft draft, LedgerAccess ledger) {
+        if (!draft.lacksProofsOfHolds()) {
+            return draft;
+        }
+        try (var session = new ClientSession(ledger, ledger.defaultMember())) {
+            return draft.withHoldsFrom(session.proofBundle(new TimeoutOption().deadline()));
+        } catch (TradeException e) {
+            if (e.reason() != TradeException.Reason.UNANSWERED) {
+                throw e;
+            }
+            return draft;
         }
     }
 
