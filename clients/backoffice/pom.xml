@@ -38,6 +38,24 @@
       <version>4.0.5</version>
     </dependency>
     <dependency>
+      <!-- It is here for its copy of the tz database, which is 2026f. Take the newest before each release. -->
+      <groupId>joda-time</groupId>
+      <artifactId>joda-time</artifactId>
+      <version>2.15.1</version>
+    </dependency>
+    <dependency>
+      <!-- Joda-Time's classes carry these annotations, and the compiler warns unless it can see them. -->
+      <groupId>org.joda</groupId>
+      <artifactId>joda-convert</artifactId>
+      <version>2.2.3</version>
+      <scope>provided</scope>
+    </dependency>
+    <dependency>
+      <groupId>commons-io</groupId>
+      <artifactId>commons-io</artifactId>
+      <version>2.20.0</version>
+    </dependency>
+    <dependency>
       <groupId>org.postgresql</groupId>
       <artifactId>postgresql</artifactId>
       <version>42.7.15</version>

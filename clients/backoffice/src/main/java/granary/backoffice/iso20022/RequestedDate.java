@@ -1,5 +1,6 @@
 package granary.backoffice.iso20022;
 
+import granary.backoffice.time.TimeZones;
 import granary.protocol.codec.MalformedException;
 import java.time.DateTimeException;
 import java.time.Duration;
@@ -86,6 +87,6 @@ public record RequestedDate(String written, LocalDateTime local, Optional<ZoneOf
     }
 
     private Instant instantIn(ZoneId zone) {
-        return offset.map(local::toInstant).orElseGet(() -> local.atZone(zone).toInstant());
+        return offset.map(local::toInstant).orElseGet(() -> TimeZones.instantOf(local, zone));
     }
 }

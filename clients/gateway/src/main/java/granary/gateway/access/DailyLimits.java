@@ -1,5 +1,6 @@
 package granary.gateway.access;
 
+import granary.backoffice.time.TimeZones;
 import granary.client.trade.Amounts;
 import granary.client.trade.ProofBundle;
 import granary.protocol.crypto.HashDomain;
@@ -43,7 +44,7 @@ public record DailyLimits(String sha256, Map<AssetId, BigDecimal> byAsset, ZoneI
 
     /** Returns the day in the token's zone that includes that time. It is shorter or longer when the clocks change. */
     public ChargeDay dayOf(long timeMillis) {
-        LocalDate date = LocalDate.ofInstant(Instant.ofEpochMilli(timeMillis), zone);
+        LocalDate date = TimeZones.timeAt(timeMillis, zone).toLocalDate();
         // Where clocks go back across midnight, the old date returns for a while after the new day has begun.
         if (startOf(date.plusDays(1)) <= timeMillis) {
             date = date.plusDays(1);
@@ -87,7 +88,7 @@ public record DailyLimits(String sha256, Map<AssetId, BigDecimal> byAsset, ZoneI
     }
 
     private long startOf(LocalDate date) {
-        return date.atStartOfDay(zone).toInstant().toEpochMilli();
+        return TimeZones.instantOf(date.atStartOfDay(), zone).toEpochMilli();
     }
 
     private Charge chargeFor(AssetId asset, BigDecimal amount, ChargeDay day) {

@@ -25,6 +25,9 @@ class DailyLimitsTest {
             # The clocks go forward, and back.
             America/Chicago,  2025-03-09T12:00:00Z, 2025-03-09T06:00:00Z, 2025-03-10T05:00:00Z
             America/Chicago,  2025-11-03T05:30:00Z, 2025-11-02T05:00:00Z, 2025-11-03T06:00:00Z
+            # B3224. These zones changed their rules in 2026.
+            America/Winnipeg,  2027-01-10T05:30:00Z, 2027-01-10T05:00:00Z, 2027-01-11T05:00:00Z
+            Africa/Casablanca, 2027-01-10T23:30:00Z, 2027-01-10T00:00:00Z, 2027-01-11T00:00:00Z
             # A day without a midnight.
             America/Havana,   2025-03-09T05:00:00Z, 2025-03-09T05:00:00Z, 2025-03-10T04:00:00Z
             # The clocks went back from 00:01 to 23:01, so the old date returned.
