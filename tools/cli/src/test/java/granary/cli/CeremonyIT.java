@@ -128,7 +128,8 @@ class CeremonyIT {
         for (String member : MEMBERS) {
             Files.writeString(
                     root.resolve("assets.csv"),
-                    "code,currency,scale,issuer,held_by_others\nEUR,euro,0,0," + (member.equals("bank") ? 3150 : 0));
+                    "code,currency,scale,issuer,held_by_others\nEUR,euro,0,0," + (member.equals("bank") ? 3150 : 0)
+                            + "\n");
             String nodes = Stream.of(Layer.values())
                     .map(layer -> " --node %s=127.0.0.1:%d".formatted(layer, freePort()))
                     .collect(Collectors.joining());

@@ -122,7 +122,7 @@ abstract class Paying {
                 .isEqualTo(1);
 
         for (String changed : List.of("110,111,12,UNIT@0,4471", "110,111,13,UNIT@0,004471")) {
-            Files.writeString(granary.dir().resolve("copy.csv"), "from,to,amount,asset,reference\n" + changed);
+            Files.writeString(granary.dir().resolve("copy.csv"), "from,to,amount,asset,reference\n" + changed + "\n");
             Terminal.Ended asked = granary.run("pay ~/copy.csv");
             asked.wasStoppedInDoubt("--run NAME");
             assertThat(asked.err()).doesNotContain(run);
@@ -132,11 +132,13 @@ abstract class Paying {
         assertThat(gains(111)).containsExactly(12L);
     }
 
+    /** B3208. */
     @Test
-    void aFileWithNoLineEndAfterItsLastNumberIsPaid() throws IOException {
-        Files.writeString(granary.dir().resolve("unended.csv"), "asset,amount,from,to\nUNIT@0,5,172,173");
+    void aFileWithNoLastLineEndIsPaidOnlyIfItsTotalShowsThatItIsWhole() throws IOException {
+        Files.writeString(granary.dir().resolve("unended.csv"), "asset,from,to,amount\nUNIT@0,172,173,5");
 
-        granary.run("pay ~/unended.csv").done();
+        granary.run("pay ~/unended.csv").wasStoppedInDoubt("may have been cut");
+        granary.run("pay ~/unended.csv --total 5").done();
         assertThat(gains(173)).containsExactly(5L);
     }
 

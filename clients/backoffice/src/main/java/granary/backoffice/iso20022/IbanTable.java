@@ -4,6 +4,8 @@ import granary.client.trade.SafeText;
 import granary.files.csv.BadRows;
 import granary.files.csv.CsvRow;
 import granary.files.csv.CsvTable;
+import granary.files.csv.RowErrors;
+import granary.files.csv.RowReader;
 import granary.protocol.codec.MalformedException;
 import granary.runtime.SetupException;
 import java.nio.file.Files;
@@ -39,10 +41,27 @@ public final class IbanTable {
         var table = new IbanTable();
         if (!Files.notExists(file)) {
             var bad = new BadRows(file);
-            Optional<String> unended =
-                    TABLE.read(file, bad, IbanTable::iban, (row, iban) -> table.add(iban, row.number("account")));
+            // A gateway reads the file while it is being written, and the rows before the last stay usable.
+            var errors = new RowErrors() {
+                @Override
+                public void add(long line, String problem) {
+                    bad.add(line, problem);
+                }
+
+                @Override
+                public void mayBeCut(long line, String problem) {
+                    table.mayBeCut = true;
+                }
+            };
+            TABLE.read(
+                    file,
+                    false,
+                    errors,
+                    new RowReader<>(
+                            IbanTable::iban,
+                            (cell, iban) -> cell.column().equals("iban") && isPossible(iban),
+                            (row, iban) -> table.add(iban, row.number("account"))));
             bad.refuseIfAny();
-            table.mayBeCut = unended.equals(Optional.of("account"));
         }
         return table;
     }
@@ -66,7 +85,7 @@ public final class IbanTable {
     private void requireUncut(Collection<String> used) {
         if (mayBeCut && used.contains(lastIban)) {
             throw new UnusableIbansException(
-                    "has no line end after its last number, so it may have been cut. If it is whole, add one");
+                    "has no line end after its last cell, so it may have been cut. If it is whole, add one");
         }
     }
 
@@ -85,6 +104,16 @@ public final class IbanTable {
     public Map<String, Long> accounts() {
         requireUncut(accounts.keySet());
         return Collections.unmodifiableMap(accounts);
+    }
+
+    /** Whether a text in capitals has the form and the check digits of ISO 13616. */
+    public static boolean isPossible(String iban) {
+        return IBAN.matcher(iban).matches()
+                && (iban.substring(4) + iban.substring(0, 4))
+                                .chars()
+                                .map(each -> Character.digit(each, Character.MAX_RADIX))
+                                .reduce(0, (rest, value) -> (rest * (value < 10 ? 10 : 100) + value) % 97)
+                        == 1;
     }
 
     private static String iban(CsvRow row) {

@@ -6,12 +6,12 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -42,25 +42,24 @@ public record CsvTable(
     /** Titles and empty rows may come before the header, up to this many lines. */
     private static final int HEADER_WITHIN_LINES = 20;
 
+    private record LastRow<T>(CsvRow cells, T parsed) {}
+
     /**
-     * Either function refuses a row by throwing what {@link RowErrors#check} records. A later row can still show that
-     * one which was accepted is bad.
+     * Reads a file, and reports an error if it may have been cut inside its last cell.
      *
-     * @param parse has no side effect, since it is also tried on a row's other readings
-     * @return the column in which the file ends with no line end or quote, as one does that has been cut there
+     * @param hasTotal whether the caller will refuse the file unless its decimals add up to a sum that its maker gave
      */
-    public <T> Optional<String> read(
-            Path file, RowErrors errors, Function<CsvRow, T> parse, BiConsumer<CsvRow, T> accept) {
+    public <T> void read(Path file, boolean hasTotal, RowErrors errors, RowReader<T> rows) {
         String text = textOf(file);
         char separator = separatorOf(text);
         boolean headed = needsHeader
                 || text.lines().limit(HEADER_WITHIN_LINES).anyMatch(first -> columnsNamedIn(first) == required.size());
-        var others = new OtherReadings(required, parse);
+        var others = new OtherReadings(required, rows.parse());
         List<DecimalColumn> numbers = decimals.stream().map(DecimalColumn::new).toList();
         var titles = new TreeMap<Long, List<String>>();
         long line = 1;
         List<String> columns = List.of();
-        Optional<String> lastColumn = Optional.empty();
+        Optional<LastRow<T>> last = Optional.empty();
         try (CSVParser parser = CSVParser.parse(text, format(separator))) {
             for (CSVRecord record : parser) {
                 var cells = new String[record.size()];
@@ -71,6 +70,7 @@ public record CsvTable(
                 }
                 var row = new CsvRow(line, separator, columns, List.of(cells));
                 line = parser.getCurrentLineNumber() + 1;
+                last = Optional.empty();
                 if (filled == 0) {
                     continue;
                 }
@@ -83,7 +83,7 @@ public record CsvTable(
                     Optional<String> fault = faultOf(columns);
                     if (fault.isPresent()) {
                         errors.add(row.line(), fault.get() + ". " + headerRule());
-                        return Optional.empty();
+                        return;
                     }
                     List<String> header = columns;
                     titles.forEach((first, lines) ->
@@ -92,11 +92,9 @@ public record CsvTable(
                 }
                 columns = columns.isEmpty() ? required : columns;
                 var named = new CsvRow(row.line(), separator, columns, row.cells());
-                lastColumn = record.size() <= columns.size()
-                        ? Optional.of(columns.get(record.size() - 1))
-                        : Optional.empty();
                 long lines = line - row.line();
                 Supplier<String> written = () -> linesAt(text, (int) record.getCharacterPosition(), lines);
+                var sound = new ArrayList<LastRow<T>>(1);
                 errors.check(named.line(), () -> {
                     if (lines > 1) {
                         others.requireOneRow(named, written.get().lines().toList());
@@ -107,18 +105,58 @@ public record CsvTable(
                         }
                         others.requireUnshifted(named, column, written);
                     }
-                    accept.accept(named, parse.apply(named.requireWhole()));
+                    others.requireUnbrokenText(named, hasTotal ? decimals : List.of(), written);
+                    T parsed = rows.parse().apply(named.requireWhole());
+                    rows.accept().accept(named, parsed);
                     numbers.forEach(column -> column.add(named));
+                    sound.add(new LastRow<>(named, parsed));
                 });
+                last = sound.isEmpty() ? Optional.empty() : Optional.of(sound.getFirst());
             }
             numbers.forEach(column -> column.report(errors));
+            if (last.isPresent() && !isEnded(text, last.get().cells)) {
+                requireUncut(last.get(), numbers, hasTotal, errors, rows);
+            }
             if (columns.isEmpty() && headed) {
                 errors.add(1, "there is no header. " + headerRule());
             }
         } catch (IOException | UncheckedIOException _) {
             errors.add(line, "a quote is misplaced or never closed, so the rest of the file cannot be read");
         }
-        return lastColumn.filter(_ -> "\r\n\"".indexOf(text.charAt(text.length() - 1)) < 0);
+    }
+
+    /** A quote within an unquoted cell, such as an inch mark, closes nothing. */
+    private static boolean isEnded(String text, CsvRow last) {
+        String quoted = '"' + last.cells().getLast().replace("\"", "\"\"") + '"';
+        return text.endsWith("\n")
+                || text.endsWith("\r")
+                || (text.stripTrailing().endsWith("\"")
+                        && (!last.cells().getLast().endsWith("\"") || text.endsWith(quoted)));
+    }
+
+    private static <T> void requireUncut(
+            LastRow<T> last, List<DecimalColumn> numbers, boolean hasTotal, RowErrors errors, RowReader<T> rows) {
+        CsvRow row = last.cells;
+        String column = row.columns().getLast();
+        Optional<DecimalColumn> number =
+                numbers.stream().filter(each -> each.name().equals(column)).findFirst();
+        var cell = new LastCell(
+                column,
+                row.cells().getLast(),
+                number.map(each -> each.surePlacesOf(row)).orElse(0));
+        // A column with no name must be empty, so nothing can be missing from it.
+        if (column.isEmpty() || (hasTotal && number.isPresent())) {
+            return;
+        }
+        errors.check(row.line(), () -> {
+            if (!rows.isWhole().test(cell, last.parsed)) {
+                errors.mayBeCut(
+                        row.line(),
+                        ("the file ends with no line end after %s under \"%s\", so it may have been cut there."
+                                        + " If it is whole, add a line end")
+                                .formatted(SafeText.quoted(cell.text()), column));
+            }
+        });
     }
 
     private static void requireTitle(

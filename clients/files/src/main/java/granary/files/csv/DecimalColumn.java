@@ -3,6 +3,7 @@ package granary.files.csv;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
@@ -16,6 +17,8 @@ final class DecimalColumn {
     /** A writer that leaves out zeros after the point may have written nothing but whole numbers. */
     private static final Pattern SMALL_WHOLE = Pattern.compile("[1-9][0-9]{0,2}");
 
+    private static final Pattern FRACTION = Pattern.compile("(.*)([.,])([0-9]+)");
+
     private record Cell(long line, String text) {}
 
     private final String name;
@@ -23,15 +26,23 @@ final class DecimalColumn {
     private Optional<Cell> contrary = Optional.empty();
     private Optional<Cell> smallWhole = Optional.empty();
     private boolean showsThatPointsDoNotGroup;
+    private Optional<Cell> firstWithCents = Optional.empty();
 
     DecimalColumn(String name) {
         this.name = name;
+    }
+
+    String name() {
+        return name;
     }
 
     /** The row must be sound, so that its cell is a number or empty. */
     void add(CsvRow row) {
         var cell = new Cell(row.line(), row.text(name));
         boolean isMarked = !SpelledNumbers.isDigits(cell.text);
+        if (isMarked && firstWithCents.isEmpty() && OtherReadings.hasCents(cell.text)) {
+            firstWithCents = Optional.of(cell);
+        }
         if (isMarked && SpelledNumbers.isAmbiguous(cell.text)) {
             ambiguous.add(cell);
         } else if (isMarked && CONTRARY.matcher(cell.text).matches()) {
@@ -42,6 +53,28 @@ final class DecimalColumn {
             // Spanish groups only from five digits.
             showsThatPointsDoNotGroup |= cell.text.contains(".") || cell.text.length() > 4;
         }
+    }
+
+    /**
+     * Returns the decimal places of the last row's number, or 0 if its mark may have grouped thousands before a cut, as
+     * that of {@code 1.25} did in {@code 1.250,00}.
+     */
+    int surePlacesOf(CsvRow last) {
+        Matcher parts = FRACTION.matcher(last.text(name));
+        if (!parts.matches()) {
+            return 0;
+        }
+        String mark = parts.group(2);
+        boolean isDecimal = !SMALL_WHOLE.matcher(parts.group(1)).matches()
+                || parts.group(3).length() > 3
+                || (last.separator() == ',' && mark.equals(".") && contrary.isEmpty())
+                || firstWithCents
+                        .filter(earlier -> earlier.line < last.line())
+                        .filter(earlier -> FRACTION.matcher(earlier.text)
+                                .replaceFirst("$2")
+                                .equals(mark))
+                        .isPresent();
+        return isDecimal && !parts.group(1).contains(mark) ? parts.group(3).length() : 0;
     }
 
     void report(RowErrors errors) {

@@ -123,7 +123,7 @@ record OtherReadings(List<String> required, Function<CsvRow, ?> parse) {
 
     /**
      * An unquoted separator in a text before the amount moves the amount into the next cell, which may have been left
-     * out. Bare digits there are too often a real reference to be doubted.
+     * out. Bare digits there are often a real reference, so {@link #requireUnbrokenText} judges those by the text.
      */
     void requireUnshifted(CsvRow row, String column, Supplier<String> written) {
         int index = row.columns().indexOf(column);
@@ -150,6 +150,53 @@ record OtherReadings(List<String> required, Function<CsvRow, ?> parse) {
         }
     }
 
+    /**
+     * Refuses a row whose text seems to go on in the next cell, as {@code Invoices 12,13} does, if the row is also sound
+     * with the two joined and its last cell left out. Every number after the text would then be in another column.
+     *
+     * @param totalled the columns whose sum will be checked, which shows whether their numbers have moved
+     */
+    void requireUnbrokenText(CsvRow row, List<String> totalled, Supplier<String> written) {
+        int after = row.columns().size();
+        while (!required.contains(row.columns().get(after - 1))) {
+            after--;
+        }
+        if (after >= row.cells().size() || row.cells().get(after).isEmpty()) {
+            return;
+        }
+        for (int index = 0; index < after; index++) {
+            String column = row.columns().get(index);
+            if (required.contains(column) || !goesOn(row, index, written)) {
+                continue;
+            }
+            CsvRow other = row.joinedAfter(index);
+            String text = other.cells().get(index);
+            if (totalled.stream().allMatch(name -> other.text(name).equals(row.text(name)))
+                    && withoutSpaces(written.get()).contains(withoutSpaces(text))
+                    && isSound(other)) {
+                String moved = row.columns().get(after - 1);
+                throw new MalformedException("%s may be one cell, and \"%s\" then %s. Put the %s in quotes"
+                        .formatted(SafeText.quoted(text), moved, other.text(moved), column));
+            }
+        }
+    }
+
+    /** Whether a text ends in a number like the next cell's, or has a space after its separator as only prose does. */
+    private static boolean goesOn(CsvRow row, int index, Supplier<String> written) {
+        String text = row.cells().get(index);
+        if (text.isEmpty()) {
+            return false;
+        }
+        if (Character.isDigit(text.charAt(text.length() - 1))
+                && hasCents(text) == hasCents(row.cells().get(index + 1))) {
+            return true;
+        }
+        String line = written.get();
+        return line.contains(text + row.separator() + " ")
+                && IntStream.range(0, line.length() - 1)
+                        .anyMatch(at -> line.charAt(at) == row.separator() && line.charAt(at + 1) != ' ');
+    }
+
     /** Whether it has decimals or grouped thousands, in any spelling that an amount may have. */
     private static boolean isMarkedNumber(String number) {
         return !SpelledNumbers.isDigits(number)
@@ -157,7 +204,7 @@ record OtherReadings(List<String> required, Function<CsvRow, ?> parse) {
                         || INDIAN_AMOUNT.matcher(number).matches());
     }
 
-    private static boolean hasCents(String number) {
+    static boolean hasCents(String number) {
         return CENTS.matcher(number).find();
     }
 

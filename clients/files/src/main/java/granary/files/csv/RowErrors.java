@@ -8,6 +8,11 @@ import java.util.Optional;
 public interface RowErrors {
     void add(long line, String problem);
 
+    /** Hears that the last row, which is sound as it stands, may have lost the end of its last cell. */
+    default void mayBeCut(long line, String problem) {
+        add(line, problem);
+    }
+
     /** Records an error if the check throws {@link MalformedException} or {@link TradeException}. */
     default void check(long line, Runnable check) {
         problemOf(check).ifPresent(problem -> add(line, problem));

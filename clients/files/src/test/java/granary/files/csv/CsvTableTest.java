@@ -28,9 +28,9 @@ class CsvTableTest {
                 "to,amount,reference\n7,1250.5,a b\n",
                 "\ufeffTo,AMOUNT,Reference\r\n\"7\",\"1250.50\",\"a b\"\r\n,,\r\n",
                 "to;amount;reference\r\n7;1250,50;a b\r\n",
-                "sep=;\nto;amount;reference\n7;1.250,50;a b",
+                "sep=;\nto;amount;reference\n7;1.250,50;\"a b\"",
                 "to\tamount\treference\r7\t1,250.50\ta b\r",
-                "\"Hauling, March\",,\n,,\nto,amount,reference\n7,1250.50,a b",
+                "\"Hauling, March\",,\n,,\nto,amount,reference\n7,1250.50,a b\n,,",
                 ",to,amount,,reference,\n,7,1\u00a0250.50,,a b,\n",
                 "to, amount, reference\n7, \"1,250.50\", \"a b\"\n"
             })
@@ -129,13 +129,15 @@ class CsvTableTest {
     @ParameterizedTest
     @ValueSource(strings = {"\"2.480,5\"", "1.250.000", "\"0,5\"", "980", "980\n9,5000", "\"0,5\"\n9,0.5"})
     void aPointIsNotTakenForDecimalIfItsColumnMayGroupByPoints(String other) throws IOException {
-        assertThat(read("to,amount\n7,1.250\n8," + other).getLast()).contains("line 2: 1.250 is 1250", "line 3");
+        assertThat(read("to,amount\n7,1.250\n8," + other + "\n").getLast()).contains("line 2: 1.250 is 1250", "line 3");
     }
 
     @ParameterizedTest
     @ValueSource(strings = {"980.000", "980\n9,0.5", "980\n9,50000", "\"1,250.5\""})
     void aPointIsDecimalIfItsColumnAgrees(String other) throws IOException {
-        assertThat(read("to,amount\n7,1.250\n8," + other)).contains("7 1.250 ").noneMatch(row -> row.contains("line"));
+        assertThat(read("to,amount\n7,1.250\n8," + other + "\n"))
+                .contains("7 1.250 ")
+                .noneMatch(row -> row.contains("line"));
     }
 
     @ParameterizedTest
@@ -178,12 +180,15 @@ class CsvTableTest {
         new CsvTable(List.of("to", "amount", "asset"), List.of("memo"), List.of("amount"), 1, true)
                 .read(
                         Files.writeString(dir.resolve("file.csv"), text),
+                        false,
                         (_, problem) -> problems.add(problem),
-                        row -> {
-                            MalformedException.require(row.text("asset").equals("USD"), "no such asset");
-                            return row.number("to") + Amounts.parse(row.decimal("amount"), 2);
-                        },
-                        (_, _) -> {});
+                        new RowReader<>(
+                                row -> {
+                                    MalformedException.require(row.text("asset").equals("USD"), "no such asset");
+                                    return row.number("to") + Amounts.parse(row.decimal("amount"), 2);
+                                },
+                                (_, _) -> false,
+                                (_, _) -> {}));
 
         assertThat(problems).singleElement().asString().contains("looks like a row");
     }
@@ -195,9 +200,9 @@ class CsvTableTest {
         new CsvTable(List.of("to", "amount"), List.of(), List.of(), 1, false)
                 .read(
                         Files.writeString(dir.resolve("file.csv"), "\"to,amount\"\n\"7,1\"\n"),
+                        false,
                         (_, problem) -> problems.add(problem),
-                        row -> row.number("to"),
-                        (_, _) -> {});
+                        new RowReader<>(row -> row.number("to"), (_, _) -> false, (_, _) -> {}));
 
         assertThat(problems).singleElement().asString().contains("no header");
     }
@@ -232,17 +237,85 @@ class CsvTableTest {
         assertThatThrownBy(() -> read("to,amount\n" + "7,1\n".repeat(300_000))).hasMessageContaining("more than 1 MB");
     }
 
+    /** B3208. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "to,amount\n7,12",
+                "to,amount\n7,1250.12",
+                "to,amount\n7,12 ",
+                "to;amount\n7;1.250.000",
+                "amount,to\n700,85",
+                "to,amount,reference\n7,1.5,invoice 44",
+                "to,amount,reference\n7,1.5,auger 10\"",
+                "to,amount,reference\n7,1.5,"
+            })
+    void aLastCellThatMayBeCutIsRefusedUntilItsLineHasAnEnd(String text) throws IOException {
+        assertThat(read(text).getLast()).contains("line 2", "may have been cut", "add a line end");
+        assertThat(read(text + "\n")).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "to,amount\n7,1250.125",
+                "to;amount\n7;1.250,125",
+                "amount,to\n700,\"85\"",
+                "to,amount,reference\n7,1.5,\"auger 10\"\"\"",
+                "amount,to,\n700,85,",
+                "amount,to\n700,85\n "
+            })
+    void aLastCellThatIsWholeByItsFormNeedsNoLineEnd(String text) throws IOException {
+        assertThat(read(text)).hasSize(1).isEqualTo(read(text + "\n"));
+    }
+
+    @Test
+    void aTotalVouchesOnlyForAnAmount() throws IOException {
+        assertThat(read("to,amount\n7,12", true)).containsExactly("7 12.000 ");
+        assertThat(read("to,reference,amount,memo\n7,lot 12,13,1525\n", true)).containsExactly("7 13.000 lot 12");
+        assertThat(read("amount,to\n700,85", true).getLast()).contains("may have been cut");
+        assertThat(read("amount,reference,to,memo\n1.5,Lots 12,13,7\n", true).getLast())
+                .contains("may be one cell");
+    }
+
+    /** B3208. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "to,reference,amount,memo\n7,Invoices 12,13,1525\n",
+                "to,reference,amount,memo\n7,Main Street, 12,1525\n",
+                "to,reference,amount,memo,\n7,Invoices 12,13,1525,\n",
+                "to;reference;amount;memo\n7;Tickets 12,10;13,10;1525\n",
+                "amount,reference,to,memo\n1.5,Invoices 12,13,1525\n"
+            })
+    void aTextThatSeemsToGoOnInTheNextCellIsRefused(String text) throws IOException {
+        assertThat(read(text)).singleElement().asString().contains("line 2", "may be one cell", "then 1525");
+    }
+
+    @Test
+    void aTextThatEndsInANumberIsNoDoubtIfItIsQuotedOrUnlikeTheAmount() throws IOException {
+        assertThat(read("to,reference,amount,memo\n7,\"lot 12\",13,1525\n7,lot 12,13.00,1525\n7,lot 12,13,hay\n"))
+                .containsExactly("7 13.000 lot 12", "7 13.000 lot 12", "7 13.000 lot 12");
+    }
+
     private List<String> read(String text) throws IOException {
+        return read(text, false);
+    }
+
+    private List<String> read(String text, boolean hasTotal) throws IOException {
         var found = new ArrayList<String>();
         TABLE.read(
                 Files.writeString(dir.resolve("file.csv"), text),
+                hasTotal,
                 (line, problem) -> found.add("line " + line + ": " + problem),
-                row -> "%d %s %s"
-                        .formatted(
-                                row.number("to"),
-                                Amounts.format(Amounts.parse(row.decimal("amount"), 3), 3),
-                                row.text("reference")),
-                (_, payment) -> found.add(payment));
+                new RowReader<>(
+                        row -> "%d %s %s"
+                                .formatted(
+                                        row.number("to"),
+                                        Amounts.format(Amounts.parse(row.decimal("amount"), 3), 3),
+                                        row.text("reference")),
+                        (cell, _) -> cell.hasAllPlacesOf(3),
+                        (_, payment) -> found.add(payment)));
         return found;
     }
 }

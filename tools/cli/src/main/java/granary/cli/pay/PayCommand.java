@@ -30,7 +30,7 @@ import picocli.CommandLine.Parameters;
             "FILE is CSV. The reference is optional, and the payee sees it. Rows that are alike are separate payments:",
             "  from,to,amount,asset,reference",
             "  10030,10035,1250.00,USD@40,ticket 4471",
-            "Nothing in CSV shows that a file was cut, so give --count and --total, from the system that made it.",
+            "Nothing in CSV shows that rows were lost, so give --count and --total, from the system that made it.",
             "",
             "If it is interrupted, run it again, at any time and from any of the member's folders. It knows the",
             "payments whatever the file is called. If another run has had one of its payers pay the same payee, it",

@@ -7,6 +7,8 @@ import granary.client.trade.Amounts;
 import granary.client.trade.TradeException;
 import granary.files.csv.CsvRow;
 import granary.files.csv.CsvTable;
+import granary.files.csv.LastCell;
+import granary.files.csv.RowReader;
 import granary.protocol.codec.Bytes;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.transaction.AssetId;
@@ -20,7 +22,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
@@ -45,7 +46,11 @@ public final class PaymentCsv {
             AssetId asset = MalformedException.naming("asset", () -> AssetId.parse(name));
             return new Unit(asset, scales.applyAsInt(asset));
         });
-        Optional<String> unended = TABLE.read(file, problems, cells -> row(cells, unitOf), (_, row) -> rows.add(row));
+        TABLE.read(
+                file,
+                totals.hasTotal(),
+                problems,
+                new RowReader<>(cells -> row(cells, unitOf), PaymentCsv::isWhole, (_, row) -> rows.add(row)));
         if (rows.isEmpty() && problems.isEmpty()) {
             problems.add(0, "the file has no payments");
         }
@@ -53,8 +58,7 @@ public final class PaymentCsv {
             BigDecimal sum = rows.stream()
                     .map(row -> BigDecimal.valueOf(row.payment().transfer().amount(), row.scale()))
                     .reduce(BigDecimal.ZERO, BigDecimal::add);
-            totals.mismatches(rows.size(), sum, unended.filter(List.of("from", "to")::contains))
-                    .forEach(mismatch -> problems.add(0, mismatch));
+            totals.mismatches(rows.size(), sum).forEach(mismatch -> problems.add(0, mismatch));
         }
         return List.copyOf(rows);
     }
@@ -72,6 +76,11 @@ public final class PaymentCsv {
                     .collect(Collectors.joining("\n  ", file + " cannot be used:\n  ", "")));
         }
         return rows;
+    }
+
+    /** The payer's account must hold the very asset that its row names, so a cut name pays nothing. */
+    private static boolean isWhole(LastCell cell, PaymentRow row) {
+        return cell.column().equals("asset") || cell.hasAllPlacesOf(row.scale());
     }
 
     private static PaymentRow row(CsvRow cells, Function<String, Unit> unitOf) {

@@ -55,7 +55,7 @@ import picocli.CommandLine.Parameters;
             "FILE is the CSV that 'ceremony init --accounts' takes. The last two columns are optional:",
             "  serial,asset,balance,keys,threshold",
             "  5000,USD,1250.00,,",
-            "Nothing in CSV shows that a file was cut, so give --count and --total, from the system that made it.",
+            "Nothing in CSV shows that rows were lost, so give --count and --total, from the system that made it.",
             "",
             "If it is interrupted, run it again, at any time and from any of the member's folders."
         })
@@ -114,8 +114,12 @@ final class ImportCommand extends BaseCommand implements RepeatableCommand {
         var _ = log.viewNow();
         ProofBundle proofBundle = ProofBundle.from(ledger.genesis(), session.client(), timeout.duration());
         var file = new ImportFile(
-                path, self, number -> Keyring.of(ledger.accountKey(number).publicKey()), proofBundle);
-        List<String> mismatches = totals.mismatches(file.size(), file.total(), file.unendedColumn());
+                path,
+                totals.hasTotal(),
+                self,
+                number -> Keyring.of(ledger.accountKey(number).publicKey()),
+                proofBundle);
+        List<String> mismatches = totals.mismatches(file.size(), file.total());
         if (!mismatches.isEmpty()) {
             throw new SetupException(path + ": " + String.join(". Also, ", mismatches));
         }

@@ -11,6 +11,8 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PaymentCsvTest {
     @TempDir
@@ -69,6 +71,29 @@ class PaymentCsvTest {
             PaymentCsv.read(Files.writeString(dir.resolve("file.csv"), text), new ControlTotals(), _ -> 2, found);
 
             assertThat(found.byLine()).as(text).hasSize(1);
+        }
+    }
+
+    /** B3208. Cut anywhere within its last row, a file has a problem. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "from,to,asset,amount\n1,2,USD@1,1250.05",
+                "from;to;asset;amount\n1;2;USD@1;1.250,05",
+                "from\tto\tasset\tamount\n1\t2\tUSD@1\t1,250.05",
+                "from;to;asset;amount\n1;2;USD@1;3,5\n1;2;USD@1;125,05",
+                "from,to,amount,asset\n1,2,12,USD@1"
+            })
+    void aFileWithNoLastLineEndPaysOnlyIfItIsWhole(String text) throws IOException {
+        List<PaymentRow> meant = read(text + "\n");
+        assertThat(read(text)).isEqualTo(meant);
+        assertThat(problems.byLine()).isEmpty();
+
+        for (int end = text.lastIndexOf('\n') + 2; end < text.length(); end++) {
+            int before = problems.byLine().size();
+            read(text.substring(0, end));
+
+            assertThat(problems.byLine()).as(text.substring(0, end)).hasSizeGreaterThan(before);
         }
     }
 

@@ -105,8 +105,8 @@ public record FoundingHoldings(List<ListedAsset> assets, List<ListedAccount> acc
                         ListedAsset::code, asset -> asset.goods().scale()));
         var bad = new BadRows(file);
         Keyring own = Keyring.of(membersOwn);
-        List<ListedAccount.OnLine> rows =
-                ListedAccount.read(file, _ -> own, bad).lines();
+        List<ListedAccount.OnLine> rows = ListedAccount.read(
+                file, false, _ -> own, listed -> scales.getOrDefault(listed.asset(), Integer.MAX_VALUE), bad);
         for (ListedAccount.OnLine row : rows) {
             ListedAccount account = row.account();
             Integer scale = scales.get(account.asset());

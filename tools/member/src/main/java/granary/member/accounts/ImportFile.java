@@ -26,7 +26,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
@@ -42,14 +41,14 @@ public final class ImportFile {
     private final int member;
     private final Map<Long, Line> byAccount = new LinkedHashMap<>();
     private final BigDecimal total;
-    private final Optional<String> unendedColumn;
 
     /**
      * Reads the file, and checks all that does not change: its form, and its assets with their scales.
      *
+     * @param hasTotal whether the caller will compare {@link #total} with a sum that the file's maker gave
      * @param ownKeys by an account's number, its keys if its row names none
      */
-    public ImportFile(Path file, int member, LongFunction<Keyring> ownKeys, ProofBundle proofBundle) {
+    public ImportFile(Path file, boolean hasTotal, int member, LongFunction<Keyring> ownKeys, ProofBundle proofBundle) {
         this.file = file;
         this.member = member;
         List<String> names =
@@ -58,12 +57,12 @@ public final class ImportFile {
         var assets = new HashMap<String, AssetId>();
         var bad = new BadRows(file);
         LongFunction<Keyring> bySerial = serial -> ownKeys.apply(numbering.numberOf(member, serial));
-        ListedAccount.Listing listing = ListedAccount.read(file, bySerial, bad);
-        unendedColumn = listing.unendedColumn();
-        total = listing.lines().stream()
+        List<ListedAccount.OnLine> lines = ListedAccount.read(
+                file, hasTotal, bySerial, listed -> proofBundle.scale(listed.assetId(member, names)), bad);
+        total = lines.stream()
                 .map(line -> new BigDecimal(line.account().balance()))
                 .reduce(BigDecimal.ZERO, BigDecimal::add);
-        for (ListedAccount.OnLine line : listing.lines().reversed()) {
+        for (ListedAccount.OnLine line : lines.reversed()) {
             ListedAccount listed = line.account();
             bad.check(line.line(), () -> {
                 AssetId asset = assets.computeIfAbsent(listed.asset(), _ -> listed.assetId(member, names));
@@ -86,11 +85,6 @@ public final class ImportFile {
     /** Returns the sum of the balances, whatever their assets. */
     public BigDecimal total() {
         return total;
-    }
-
-    /** Returns the column in which the file may have been cut without a change to its count or its total. */
-    public Optional<String> unendedColumn() {
-        return unendedColumn;
     }
 
     public Stream<ImportRow> rows() {

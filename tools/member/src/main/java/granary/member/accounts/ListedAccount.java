@@ -6,6 +6,8 @@ import granary.client.trade.SafeText;
 import granary.files.csv.BadRows;
 import granary.files.csv.CsvRow;
 import granary.files.csv.CsvTable;
+import granary.files.csv.LastCell;
+import granary.files.csv.RowReader;
 import granary.protocol.codec.Encodable;
 import granary.protocol.codec.LayoutWriter;
 import granary.protocol.codec.MalformedException;
@@ -16,9 +18,9 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.LongFunction;
+import java.util.function.ToIntFunction;
 import java.util.regex.Pattern;
 
 /**
@@ -44,9 +46,6 @@ public record ListedAccount(long serial, String asset, Keyring keys, String bala
     /** A listed account with its line number in the file. */
     record OnLine(long line, ListedAccount account) {}
 
-    /** The column is there if the file ends, with no line end, in a cell whose cut no total would show */
-    record Listing(List<OnLine> lines, Optional<String> unendedColumn) {}
-
     public ListedAccount {
         requireSerial(serial);
         if (!ASSET.matcher(asset).matches()) {
@@ -61,13 +60,18 @@ public record ListedAccount(long serial, String asset, Keyring keys, String bala
     /**
      * Reads {@code serial,asset,balance}, and optionally {@code keys,threshold}. The result is in order of serial. A
      * row with no keys gets its serial's {@code ownKeys}.
+     *
+     * @param scales is asked only about a last row that has no line end
      */
-    static Listing read(Path file, LongFunction<Keyring> ownKeys, BadRows bad) {
+    static List<OnLine> read(
+            Path file,
+            boolean hasTotal,
+            LongFunction<Keyring> ownKeys,
+            ToIntFunction<ListedAccount> scales,
+            BadRows bad) {
         var accounts = new TreeMap<Long, OnLine>();
         var assets = new HashMap<String, String>();
-        Optional<String> unended = TABLE.read(
-                file,
-                bad,
+        var rows = new RowReader<ListedAccount>(
                 row -> new ListedAccount(
                         row.number("serial"),
                         assets.computeIfAbsent(row.text("asset"), text -> text),
@@ -75,14 +79,22 @@ public record ListedAccount(long serial, String asset, Keyring keys, String bala
                                 ? ownKeys.apply(row.number("serial"))
                                 : keys(row),
                         row.decimal("balance")),
+                (cell, account) -> account.isWhole(cell, scales),
                 (row, account) -> {
                     OnLine earlier = accounts.putIfAbsent(account.serial, new OnLine(row.line(), account));
                     if (earlier != null) {
                         throw new MalformedException("line " + earlier.line + " has the same serial");
                     }
                 });
-        return new Listing(
-                List.copyOf(accounts.values()), unended.filter(List.of("serial", "asset", "keys")::contains));
+        TABLE.read(file, hasTotal, bad, rows);
+        return List.copyOf(accounts.values());
+    }
+
+    /** A threshold is at most the number of keys, and a row with several keys that has lost it is bad. */
+    private boolean isWhole(LastCell cell, ToIntFunction<ListedAccount> scales) {
+        return cell.column().equals("threshold")
+                ? 10 * keys.threshold() > keys.keys().size()
+                : cell.decimalPlaces() > 0 && cell.hasAllPlacesOf(scales.applyAsInt(this));
     }
 
     /** Returns the ledger's number for a member's account. */

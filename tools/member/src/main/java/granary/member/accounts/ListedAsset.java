@@ -4,6 +4,8 @@ import granary.client.trade.SafeText;
 import granary.files.csv.BadRows;
 import granary.files.csv.CsvRow;
 import granary.files.csv.CsvTable;
+import granary.files.csv.LastCell;
+import granary.files.csv.RowReader;
 import granary.protocol.codec.Encodable;
 import granary.protocol.codec.LayoutWriter;
 import granary.protocol.codec.MalformedException;
@@ -56,17 +58,17 @@ public record ListedAsset(String code, Goods goods, long issuer, String heldByOt
     static List<ListedAsset> read(Path file) {
         var assets = new TreeMap<String, ListedAsset>();
         var bad = new BadRows(file);
-        TABLE.read(
-                file,
-                bad,
+        var rows = new RowReader<ListedAsset>(
                 row -> new ListedAsset(
                         row.text("code"),
                         goods(row),
                         row.number("issuer"),
                         row.text("held_by_others").isEmpty() ? "0" : row.decimal("held_by_others"),
                         powers(row)),
+                (cell, asset) -> asset.isWhole(cell),
                 (_, asset) -> MalformedException.require(
                         assets.putIfAbsent(asset.code, asset) == null, "an earlier row has this code"));
+        TABLE.read(file, false, bad, rows);
         bad.refuseIfAny();
         return List.copyOf(assets.values());
     }
@@ -83,6 +85,18 @@ public record ListedAsset(String code, Goods goods, long issuer, String heldByOt
     @Override
     public void write(LayoutWriter out) {
         out.text(code).put(powers).put(goods).i64(issuer).text(heldByOthers);
+    }
+
+    /** A scale has one digit and a year four. A currency leaves the columns of grain empty, and grain that of currencies. */
+    private boolean isWhole(LastCell cell) {
+        boolean isCurrency = goods instanceof Goods.Currency;
+        return switch (cell.column()) {
+            case "scale" -> true;
+            case "crop_year" -> isCurrency || cell.text().length() == 4;
+            case "commodity", "grade", "measure" -> isCurrency;
+            case "currency" -> !isCurrency;
+            default -> cell.hasAllPlacesOf(goods.scale());
+        };
     }
 
     private static IssuerPowers powers(CsvRow row) {

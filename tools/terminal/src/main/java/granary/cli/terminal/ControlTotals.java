@@ -3,14 +3,13 @@ package granary.cli.terminal;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.TypeConversionException;
 
-/** The options by which the maker of a CSV file says what it holds, since nothing in the file shows that it has been cut. */
+/** The options by which the maker of a CSV file says what it holds, since nothing in the file shows that it has lost whole rows. */
 public final class ControlTotals {
     @Option(names = "--count", paramLabel = "N", description = "Send nothing unless the file has this many rows.")
     private @Nullable Long count;
@@ -38,12 +37,12 @@ public final class ControlTotals {
         return count != null || total != null;
     }
 
-    /**
-     * Returns a sentence for each sign that the file is not the one that was meant.
-     *
-     * @param unendedColumn is there if the file ends, with no line end, in a cell whose cut no total would show
-     */
-    public List<String> mismatches(long rows, BigDecimal sum, Optional<String> unendedColumn) {
+    public boolean hasTotal() {
+        return total != null;
+    }
+
+    /** Returns a sentence for each sign that the file is not the one that was meant. */
+    public List<String> mismatches(long rows, BigDecimal sum) {
         var found = new ArrayList<String>();
         if (count != null && count != rows) {
             found.add("it has %,d row%s, but --count is %,d".formatted(rows, rows == 1 ? "" : "s", count));
@@ -52,11 +51,6 @@ public final class ControlTotals {
             found.add("its amounts add up to %s, but --total is %s"
                     .formatted(sum.toPlainString(), total.toPlainString()));
         }
-        unendedColumn
-                .filter(_ -> areGiven())
-                .ifPresent(column -> found.add(
-                        "it ends under \"%s\" with no line end, and no total shows a cut there. If it is whole, add a line end"
-                                .formatted(column)));
         return found;
     }
 }
