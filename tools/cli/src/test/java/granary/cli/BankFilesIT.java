@@ -322,6 +322,27 @@ class BankFilesIT extends GatewayFixture {
         }
     }
 
+    /** B3220. */
+    @Test
+    void everyPageOfAStatementHasTheZoneOfItsPeriod() {
+        pay(paying("page-1", payer, List.of(new Payment("P-1", payee, "1"))));
+        pay(paying("page-2", payer, List.of(new Payment("P-2", payee, "1"))));
+
+        // Only the Aleutian Islands have the third period's offsets.
+        for (String period : List.of(
+                "from=2020-01-01T00:00:00-11:00",
+                "from=2020-01-01T00:00Z%5BPacific/Pago_Pago%5D",
+                "from=2020-01-01T00:00:00-10:00&to=2100-07-01T00:00:00-09:00")) {
+            Stream<String> times =
+                    gateway
+                            .texts("/v1/accounts/%d/statement?format=camt.053&limit=1&%s".formatted(payee, period))
+                            .stream()
+                            .flatMap(page -> BankMessage.of(page).all("//AccptncDtTm").stream());
+
+            assertThat(times).hasSize(2).allMatch(time -> time.matches(".*-(11|10|09):00"));
+        }
+    }
+
     @Test
     void aPaymentThatWasMadeIsARepeatEvenIfItCouldNotBeMadeNow() throws IOException {
         var payment = List.of(new Payment("made", payee, "1"));

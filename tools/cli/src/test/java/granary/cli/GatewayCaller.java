@@ -151,12 +151,16 @@ final class GatewayCaller implements AutoCloseable {
 
     /** Returns the page at that path, and all that the Link headers lead to. */
     List<JsonNode> pages(String first) {
-        var pages = new ArrayList<JsonNode>();
+        return texts(first).stream().map(JSON::readTree).toList();
+    }
+
+    List<String> texts(String first) {
+        var pages = new ArrayList<String>();
         for (Optional<String> path = Optional.of(first); path.isPresent(); ) {
             var answer = http.sendAsync(request(path.get()).build(), HttpResponse.BodyHandlers.ofString())
                     .join();
             assertThat(answer.statusCode()).isEqualTo(200);
-            pages.add(JSON.readTree(answer.body()));
+            pages.add(answer.body());
             path = answer.headers().firstValue("Link").map(link -> link.replaceAll("<(.*)>; rel=\"next\"", "$1"));
         }
         return pages;

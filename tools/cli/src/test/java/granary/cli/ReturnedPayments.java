@@ -28,7 +28,7 @@ abstract class ReturnedPayments {
     @Test
     void racingReturnsAddUpToThePaymentAndEveryFormOfStatementLinksThem() throws IOException, SAXException {
         String payment = "2811.%s.0"
-                .formatted(granary.run("transfer --from 2811 --to 2812 --amount 10")
+                .formatted(granary.run("transfer --from 2811 --to 2812 --amount 10 --reference E2E-4711")
                         .done()
                         .get("id")
                         .asString());
@@ -73,7 +73,10 @@ abstract class ReturnedPayments {
         MessageSchemas.of("camt.053.001.08").newValidator().validate(new StreamSource(new StringReader(xml)));
         assertThat(xml.lines().filter(line -> line.contains("<RtrInf><AddtlInf>" + payment)))
                 .hasSize(4)
-                .allMatch(line -> line.contains("<Cd>ICDT</Cd><SubFmlyCd>RRTN"));
+                .allMatch(line -> line.contains("<Cd>ICDT</Cd><SubFmlyCd>RRTN"))
+                // B3225.
+                .allMatch(line -> line.contains("<EndToEndId>E2E-4711<"))
+                .anyMatch(line -> line.contains("<Ustrd>damp<"));
     }
 
     @Test

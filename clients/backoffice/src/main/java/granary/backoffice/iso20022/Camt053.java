@@ -5,15 +5,19 @@ import granary.protocol.codec.LayoutWriter;
 import granary.protocol.genesis.Epoch;
 import granary.protocol.state.Entry;
 import granary.protocol.statement.AccountStatement;
+import granary.protocol.transaction.PaymentId;
 import java.io.IOException;
 import java.io.Writer;
 import java.math.BigDecimal;
-import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeFormatter;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /**
  * Writes a verified statement as an ISO 20022 {@code camt.053} (bank-to-customer statement), version 08. The booked
@@ -31,8 +35,8 @@ public final class Camt053 implements XmlDocument {
     private final String currency;
     private final int scale;
     private final List<Entry> booked;
+    private final Map<PaymentId, String> returnedReferences = new HashMap<>();
     private final StatementZone zone;
-    private final OffsetDateTime end;
     private final String heading;
 
     /** A block's entries share their time, which costs more to format than all the rest of one. */
@@ -48,18 +52,27 @@ public final class Camt053 implements XmlDocument {
         this.statement = statement;
         this.ibans = ibans;
         this.zone = zone;
-        // The standard's period includes its last moment.
-        end = Instant.ofEpochMilli(Math.max(statement.fromMillis(), statement.toMillis() - 1))
-                .atOffset(zone.atEnd());
         currency = CurrencyCodes.of(statement.assetId());
         scale = statement.scale();
         booked =
                 statement.entries().stream().filter(entry -> change(entry) != 0).toList();
         booked.forEach(entry -> withinStandard(decimal(change(entry))));
+        booked.stream().mapToLong(Entry::timeMillis).distinct().forEach(zone::timeAt);
+        Set<PaymentId> returned =
+                booked.stream().flatMap(entry -> entry.returned().stream()).collect(Collectors.toSet());
+        for (Entry entry : booked) {
+            PaymentId id = PaymentId.of(entry.transaction(), entry.step());
+            if (returned.contains(id)) {
+                returnedReferences.put(id, entry.reference());
+            }
+        }
         heading = heading(epoch, nowMillis);
     }
 
-    /** Throws a {@link TradeException} if an amount has more digits than the standard allows, since nothing is rounded. */
+    /**
+     * Throws a {@link TradeException} if an amount has more digits than the standard allows, since nothing is rounded. Throws
+     * what {@link StatementZone#timeAt} does if a day is in doubt.
+     */
     public static XmlDocument of(
             AccountStatement statement, Epoch epoch, IbanTable ibans, StatementZone zone, long nowMillis) {
         // An error can be reported only before the document has begun.
@@ -72,7 +85,7 @@ public final class Camt053 implements XmlDocument {
     @Override
     public void writeTo(Writer out) throws IOException {
         out.write(heading);
-        Moment moment = momentAt(0);
+        Moment moment = momentAt(statement.fromMillis());
         for (Entry entry : booked) {
             moment = moment.millis == entry.timeMillis() ? moment : momentAt(entry.timeMillis());
             out.write(entry(entry, moment));
@@ -81,11 +94,8 @@ public final class Camt053 implements XmlDocument {
         out.flush();
     }
 
-    /** If the clocks were put back during the period, its first offset would date its last hour on the next day. */
     private Moment momentAt(long millis) {
-        OffsetDateTime time = Instant.ofEpochMilli(millis).atOffset(zone.atStart());
-        return Moment.of(
-                time.toLocalDate().isAfter(end.toLocalDate()) ? time.withOffsetSameInstant(zone.atEnd()) : time);
+        return Moment.of(zone.timeAt(millis));
     }
 
     private String heading(Epoch epoch, long nowMillis) {
@@ -96,7 +106,8 @@ public final class Camt053 implements XmlDocument {
                 .i64(statement.toMillis()));
         String created = element("CreDtTm", Moment.of(MessageWriter.time(nowMillis)).time);
         Moment first = momentAt(statement.fromMillis());
-        Moment last = Moment.of(end);
+        // The standard's period includes its last moment.
+        Moment last = momentAt(Math.max(statement.fromMillis(), statement.toMillis() - 1));
         AccountStatement.Position opening = statement.opening();
         AccountStatement.Position closing = statement.closing();
         return String.join(
@@ -151,7 +162,7 @@ public final class Camt053 implements XmlDocument {
 
     private String entry(Entry entry, Moment moment) {
         String amount = amount(change(entry), isCredit(entry));
-        var reference = PaymentReference.inLedger(entry.reference());
+        var reference = referenceOf(entry);
         String remittance = MessageWriter.escaped(reference.remittance());
         return "<Ntry><NtryRef>" + entry.sequence() + "</NtryRef>" + amount + "<Sts><Cd>BOOK</Cd></Sts>"
                 + "<BookgDt>" + moment.day + "</BookgDt><ValDt>" + moment.day + "</ValDt>"
@@ -176,6 +187,20 @@ public final class Camt053 implements XmlDocument {
                 // AqBanking, which GnuCash imports with, takes an entry's text only from here.
                 + (remittance.isEmpty() ? "" : element("AddtlNtryInf", remittance))
                 + "</Ntry>\n";
+    }
+
+    /**
+     * A return has its payment's id, by which accounting programs match them. If the payment lies before the period, only
+     * the return's own reference can give it.
+     */
+    private PaymentReference referenceOf(Entry entry) {
+        return entry.returned()
+                .map(payment -> {
+                    var own = PaymentReference.inLedger(entry.reference().replaceFirst("^\\S+ ?", ""));
+                    String paid = returnedReferences.get(payment);
+                    return paid == null ? own : own.withIdOf(PaymentReference.inLedger(paid));
+                })
+                .orElseGet(() -> PaymentReference.inLedger(entry.reference()));
     }
 
     /**

@@ -34,6 +34,11 @@ public record PaymentReference(String endToEndId, String remittance) {
         return new PaymentReference(fits ? reference : NOT_PROVIDED, reference);
     }
 
+    /** Returns this text under another's id, if that has one. */
+    PaymentReference withIdOf(PaymentReference other) {
+        return other.hasUsableId() ? new PaymentReference(other.endToEndId, remittance) : this;
+    }
+
     /** Returns whether the id tells this payment from others, and will come back whole in a statement. */
     public boolean hasUsableId() {
         return !endToEndId.equalsIgnoreCase(NOT_PROVIDED)

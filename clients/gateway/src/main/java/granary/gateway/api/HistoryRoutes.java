@@ -3,6 +3,7 @@ package granary.gateway.api;
 import granary.backoffice.iso20022.Camt053;
 import granary.backoffice.iso20022.IbanTable;
 import granary.backoffice.iso20022.StatementZone;
+import granary.backoffice.iso20022.XmlDocument;
 import granary.client.FeedPosition;
 import granary.client.answer.AccountReading;
 import granary.client.answer.StatementAnswer;
@@ -23,7 +24,9 @@ import granary.protocol.statement.FeedPage;
 import granary.protocol.transaction.AssetId;
 import io.javalin.config.RoutesConfig;
 import java.nio.charset.StandardCharsets;
+import java.time.DateTimeException;
 import java.time.Duration;
+import java.time.OffsetDateTime;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.IntFunction;
@@ -42,6 +45,9 @@ public record HistoryRoutes(GatewayServices services, AssetScaleCache scales, Su
     /** What such a page takes at most. Its entries become JSON only as they are written. */
     private static final long MAX_BLOCK_BYTES = 256 << 20;
 
+    /** A later page ends earlier than its period, so this keeps the bound from which the period has its zone. */
+    private static final String PERIOD_END = "period_end";
+
     @Override
     public void addTo(RoutesConfig routes, RequestAdmission admission) {
         routes.get(
@@ -55,6 +61,7 @@ public record HistoryRoutes(GatewayServices services, AssetScaleCache scales, Su
                         this::statement,
                         "from",
                         "to",
+                        PERIOD_END,
                         "limit",
                         "format",
                         "floor",
@@ -99,13 +106,10 @@ public record HistoryRoutes(GatewayServices services, AssetScaleCache scales, Su
     private void statement(ApiCall call) throws InterruptedException {
         long number = call.pathNumber("number");
         call.grant().requireAccount(number);
-        long toMillis = call.query("to")
-                .map(time -> ApiCall.millis("to", time, StatementFile::boundMillis))
-                .orElse(Long.MAX_VALUE);
+        long toMillis = call.query("to").map(time -> boundMillis("to", time)).orElse(Long.MAX_VALUE);
         long beginningMillis = Math.min(services.genesis().createdMillis(), toMillis - 1);
-        long fromMillis = call.query("from")
-                .map(time -> ApiCall.millis("from", time, StatementFile::boundMillis))
-                .orElse(beginningMillis);
+        long fromMillis =
+                call.query("from").map(time -> boundMillis("from", time)).orElse(beginningMillis);
         String format = call.choice("format", "json", "csv", "camt.053");
         if (fromMillis < 0 || fromMillis >= toMillis) {
             throw Problem.BAD_REQUEST.because("'from' must lie after 1970, and before 'to'");
@@ -115,14 +119,24 @@ public record HistoryRoutes(GatewayServices services, AssetScaleCache scales, Su
         if (fromMillis > Math.max(sealedMillis + 1, System.currentTimeMillis())) {
             throw Problem.BAD_REQUEST.because("'from' must not lie in the future");
         }
+        call.query(PERIOD_END).ifPresent(time -> boundMillis(PERIOD_END, time));
         AccountStatement statement = statement(call, number, fromMillis, toMillis);
-        if (statement.fromMillis() > fromMillis) {
-            call.linkToNext(Map.of("from", Json.time(fromMillis), "to", Json.time(statement.fromMillis())));
-        }
+        boolean hasNext = statement.fromMillis() > fromMillis;
         if (format.equals("camt.053")) {
-            StatementZone zone = StatementZone.of(call.query("from"), call.query("to"));
-            call.streamXml(Camt053.of(statement, services.epoch(), ibans.get(), zone, System.currentTimeMillis()));
+            Optional<String> end = call.query(PERIOD_END).or(() -> call.query("to"));
+            StatementZone zone = StatementZone.of(call.query("from"), end);
+            XmlDocument page = Camt053.of(statement, services.epoch(), ibans.get(), zone, System.currentTimeMillis());
+            if (hasNext) {
+                call.linkToNext(
+                        zone instanceof StatementZone.Known known
+                                ? Map.of("from", known.bound(fromMillis), "to", known.bound(statement.fromMillis()))
+                                : Map.of("to", Json.time(statement.fromMillis()), PERIOD_END, end.orElseThrow()));
+            }
+            call.streamXml(page);
             return;
+        }
+        if (hasNext) {
+            call.linkToNext(Map.of("from", Json.time(fromMillis), "to", Json.time(statement.fromMillis())));
         }
         var file = new StatementFile(statement);
         if (format.equals("csv")) {
@@ -133,6 +147,15 @@ public record HistoryRoutes(GatewayServices services, AssetScaleCache scales, Su
                             MAX_BLOCK_BYTES,
                             MemoryCosts.ENTRY_BYTES * statement.entries().size()));
             call.stream("application/json", out -> file.writeJson(call.carriedUpTo(services.epoch()), out));
+        }
+    }
+
+    private static long boundMillis(String name, String text) {
+        try {
+            return StatementFile.boundMillis(
+                    OffsetDateTime.parse(text, StatementZone.BOUND).toInstant());
+        } catch (DateTimeException | ArithmeticException _) {
+            throw Problem.BAD_REQUEST.because("'" + name + "' must be a time such as 2027-09-30T14:00:00Z");
         }
     }
 

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
 import java.time.temporal.ChronoUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -23,13 +24,14 @@ public final class TimeArgument {
 
     private TimeArgument() {}
 
-    /** Parses a bound of a period, which may be in the past. A bare date begins at midnight UTC. */
+    /** Parses a bound of a period, which may be in the past. A bare date begins at midnight UTC, and a zone's name may follow an offset. */
     public static Instant any(String text) {
         Matcher ago = AGO.matcher(text);
         try {
             Instant time = ago.matches()
                     ? Instant.now().minus(span(ago))
-                    : OffsetDateTime.parse(text.contains("T") ? text : text + "T00:00Z")
+                    : OffsetDateTime.parse(
+                                    text.contains("T") ? text : text + "T00:00Z", DateTimeFormatter.ISO_ZONED_DATE_TIME)
                             .toInstant();
             if (time.isBefore(Instant.EPOCH) || time.atOffset(ZoneOffset.UTC).getYear() > LAST_YEAR) {
                 throw new SetupException(text + " is not between the years 1970 and " + LAST_YEAR);
