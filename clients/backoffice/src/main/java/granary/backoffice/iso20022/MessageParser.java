@@ -6,6 +6,9 @@ import java.io.BufferedInputStream;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.Charset;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -14,12 +17,15 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
 import javax.xml.XMLConstants;
 import javax.xml.parsers.ParserConfigurationException;
 import javax.xml.parsers.SAXParserFactory;
 import javax.xml.validation.ValidatorHandler;
+import org.apache.commons.io.ByteOrderMark;
+import org.apache.commons.io.input.BOMInputStream;
 import org.jspecify.annotations.Nullable;
 import org.xml.sax.Attributes;
 import org.xml.sax.InputSource;
@@ -43,6 +49,9 @@ final class MessageParser extends XMLFilterImpl {
 
     /** The parser and the validator keep every name that they meet, at many times its size. A schema has a few hundred. */
     private static final int MAX_NAMES = 10_000;
+
+    /** The parser and the validator each keep a name as a string and as an array, whole and in its parts. */
+    private static final int NAME_COPIES = 12;
 
     private static final Pattern NAME_TYPE = Pattern.compile("QName|NOTATION");
 
@@ -73,8 +82,13 @@ final class MessageParser extends XMLFilterImpl {
          */
         boolean take(int depth, ParsedElement element, List<ParsedElement> siblings);
 
-        /** Hears how many bytes have been read in all, and how many of them belong to what has not been taken. */
-        void onRead(long totalBytes, int heldBytes);
+        /**
+         * Hears how many bytes have been read in all.
+         *
+         * @param mostHeldBytes the most that have belonged to what was not yet taken. The parser's buffers never shrink
+         * @param nameBytes the heap that the different names take, which the parser keeps to the end
+         */
+        void onRead(long totalBytes, int mostHeldBytes, long nameBytes);
     }
 
     private record Held(int elements, int bytes) {}
@@ -84,6 +98,7 @@ final class MessageParser extends XMLFilterImpl {
 
     private final class CountedInput extends FilterInputStream {
         private long totalBytes;
+        private int mostHeldBytes;
 
         CountedInput(InputStream in) {
             super(in);
@@ -97,7 +112,8 @@ final class MessageParser extends XMLFilterImpl {
             MalformedException.require(
                     heldBytes <= MAX_HELD_BYTES,
                     "one payment, with what lies outside all payments, has at most 16 MiB");
-            parts.onRead(totalBytes, heldBytes);
+            mostHeldBytes = Math.max(mostHeldBytes, heldBytes);
+            parts.onRead(totalBytes, mostHeldBytes, nameBytes);
             return count;
         }
 
@@ -118,6 +134,7 @@ final class MessageParser extends XMLFilterImpl {
     private int elements;
     private int heldBytes;
     private int heldBytesAtLastTag;
+    private long nameBytes;
 
     private MessageParser(List<String> accepted, Parts parts) throws SAXException, ParserConfigurationException {
         super(isolatedReader());
@@ -126,18 +143,34 @@ final class MessageParser extends XMLFilterImpl {
     }
 
     /** Throws a {@link MalformedException} unless the XML is one of the accepted messages. */
-    static Parsed parse(InputStream xml, List<String> accepted, Parts parts) {
+    static Parsed parse(InputStream xml, Optional<Charset> sentIn, List<String> accepted, Parts parts) {
         try {
             var parser = new MessageParser(accepted, parts);
-            parser.parse(new InputSource(new BufferedInputStream(parser.new CountedInput(xml))));
+            parser.parse(sourceOf(new BufferedInputStream(parser.new CountedInput(xml)), sentIn));
             return new Parsed(parser.messageName, parser.roots.getFirst());
         } catch (SAXParseException e) {
             throw new MalformedException("line " + e.getLineNumber() + ": " + inPlainWords(e));
+        } catch (CharacterCodingException _) {
+            throw new MalformedException("its bytes are not text in the charset that it was sent with");
         } catch (SAXException | IOException e) {
             throw new MalformedException("it cannot be read as XML: " + inPlainWords(e));
         } catch (ParserConfigurationException e) {
             throw new IllegalStateException(e);
         }
+    }
+
+    /** By RFC 7303 a byte order mark decides, then the charset that it was sent with, and only then the declaration. */
+    private static InputSource sourceOf(InputStream xml, Optional<Charset> sentIn) throws IOException {
+        if (sentIn.isEmpty()) {
+            return new InputSource(xml);
+        }
+        BOMInputStream unmarked = BOMInputStream.builder()
+                .setInputStream(xml)
+                .setByteOrderMarks(ByteOrderMark.UTF_8, ByteOrderMark.UTF_16BE, ByteOrderMark.UTF_16LE)
+                .get();
+        Charset charset = unmarked.hasBOM() ? Charset.forName(unmarked.getBOMCharsetName()) : sentIn.get();
+        // A reader that was given only the charset would replace what it cannot decode.
+        return new InputSource(new InputStreamReader(unmarked, charset.newDecoder()));
     }
 
     @Override
@@ -246,7 +279,7 @@ final class MessageParser extends XMLFilterImpl {
     }
 
     private void countName(String name) throws SAXParseException {
-        names.add(name);
+        nameBytes += names.add(name) ? NAME_COPIES * HeapSizes.of(name) : 0;
         require(names.size() <= MAX_NAMES, "it has too many different names");
     }
 
@@ -271,6 +304,8 @@ final class MessageParser extends XMLFilterImpl {
     private static String inPlainWords(Exception problem) {
         String complaint = String.valueOf(problem.getMessage())
                 .replaceFirst("^DOCTYPE is disallowed.*", "a DOCTYPE is refused, and so are entities")
+                .replaceFirst(
+                        "^Content is not allowed in prolog.*", "it is not XML, or not in the encoding that it declares")
                 .replaceFirst("^cvc-[^ ]*: ", "")
                 .replaceAll("\"urn:iso:[^\"]*\":", "");
         return PrintableText.of(complaint, MAX_COMPLAINT_CHARS);

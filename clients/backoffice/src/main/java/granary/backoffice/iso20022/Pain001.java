@@ -5,6 +5,7 @@ import granary.protocol.codec.MalformedException;
 import java.io.ByteArrayInputStream;
 import java.io.InputStream;
 import java.math.BigDecimal;
+import java.nio.charset.Charset;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -31,9 +32,13 @@ public final class Pain001 {
     /**
      * What has been kept of a file that is being read.
      *
-     * @param xmlBytes the length of the XML that is held as a tree
+     * @param keptBytes the heap that its payments and the terms of its blocks take
+     * @param xmlBytes the greatest length of XML that has been held as a tree, while the parser still has room for it
      */
-    public record Size(int payments, int blocks, long textChars, int xmlBytes) {}
+    public record Size(int payments, long keptBytes, int xmlBytes) {}
+
+    /** The standard allows 18 digits. This leaves room for zeros around them. */
+    private static final int MAX_AMOUNT_CHARS = 64;
 
     /** The proprietary scheme by which a file says that a number is the ledger's, whatever bank it names. */
     static final String LEDGER_SCHEME = "GRANARY";
@@ -53,17 +58,18 @@ public final class Pain001 {
     private Pain001() {}
 
     public static PaymentInitiation read(byte[] xml) {
-        return read(new ByteArrayInputStream(xml), _ -> {});
+        return read(new ByteArrayInputStream(xml), Optional.empty(), _ -> {});
     }
 
     /**
      * Throws a {@link MalformedException} as soon as the XML proves to be no such message, or too large.
      *
+     * @param sentIn the charset that came with it, which overrides the one that it declares
      * @param room hears of the file's growth, and may throw to stop it
      */
-    public static PaymentInitiation read(InputStream xml, Consumer<Size> room) {
+    public static PaymentInitiation read(InputStream xml, Optional<Charset> sentIn, Consumer<Size> room) {
         var payments = new PaymentCollector(room);
-        return payments.finish(MessageParser.parse(xml, VERSIONS, payments));
+        return payments.finish(MessageParser.parse(xml, sentIn, VERSIONS, payments));
     }
 
     public static void requireLength(long bytes) {
@@ -84,6 +90,10 @@ public final class Pain001 {
 
     static CreditTransfer transfer(BlockTerms block, ParsedElement payment) {
         ParsedElement amount = amount(payment);
+        // A shorter mistake rejects only its own payment.
+        MalformedException.require(
+                amount.currency().length() <= PaymentReference.MAX_ID_CHARS, "Ccy must be a code of three letters");
+        MalformedException.require(amount.text().length() <= MAX_AMOUNT_CHARS, "an amount has at most 18 digits");
         return new CreditTransfer(
                 new CreditTransfer.Labels(
                         block.id,

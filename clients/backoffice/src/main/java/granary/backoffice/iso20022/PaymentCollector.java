@@ -22,7 +22,7 @@ final class PaymentCollector implements MessageParser.Parts {
     private Optional<Rejection> miscountedBlock = Optional.empty();
     private @Nullable BlockTerms terms;
     private int blockStart;
-    private int blocks;
+    private long keptBytes;
     private long textChars;
 
     PaymentCollector(Consumer<Size> room) {
@@ -47,13 +47,13 @@ final class PaymentCollector implements MessageParser.Parts {
     }
 
     @Override
-    public void onRead(long totalBytes, int heldBytes) {
+    public void onRead(long totalBytes, int mostHeldBytes, long nameBytes) {
         Pain001.requireLength(totalBytes);
-        room.accept(new Size(transfers.size(), blocks, textChars, heldBytes));
+        room.accept(new Size(transfers.size(), keptBytes + nameBytes, mostHeldBytes));
     }
 
     PaymentInitiation finish(MessageParser.Parsed parsed) {
-        room.accept(new Size(transfers.size(), blocks, textChars, 0));
+        room.accept(new Size(transfers.size(), keptBytes, 0));
         ParsedElement message = parsed.document().get("CstmrCdtTrfInitn");
         return new PaymentInitiation(
                 parsed.name(),
@@ -69,12 +69,14 @@ final class PaymentCollector implements MessageParser.Parts {
         if (terms == null) {
             var block = new ParsedElement("PmtInf", "", "", blockSoFar);
             terms = Pain001.terms(block);
+            keptBytes += HeapSizes.of(terms);
             oldDigest.beginBlock(block);
         }
         CreditTransfer transfer = Pain001.transfer(terms, payment);
         textChars += transfer.reference().remittance().length();
         MalformedException.require(
                 textChars <= Pain001.MAX_TEXT_CHARS, "a payment file has at most 16 MiB of remittance text");
+        keptBytes += HeapSizes.of(transfer);
         transfers.add(transfer);
         oldDigest.add(payment, transfer);
     }
@@ -85,7 +87,6 @@ final class PaymentCollector implements MessageParser.Parts {
                 miscountedBlock.or(() -> miscount("PmtInf " + Pain001.id(block, "PmtInfId"), block, payments));
         textChars += terms == null ? 0 : terms.date().written().length();
         blockStart = transfers.size();
-        blocks++;
         terms = null;
     }
 

@@ -12,6 +12,7 @@ import java.math.BigDecimal;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.channels.ServerSocketChannel;
+import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.time.LocalDateTime;
@@ -237,10 +238,70 @@ class Pain001Test {
         var xml = new ByteArrayInputStream(
                 FILE.replace(PAYMENT, PAYMENT.repeat(100_001)).getBytes(StandardCharsets.UTF_8));
 
-        assertThatThrownBy(() -> Pain001.read(xml, sizes::add)).hasMessageContaining("100,000 payments");
+        assertThatThrownBy(() -> Pain001.read(xml, Optional.empty(), sizes::add))
+                .hasMessageContaining("100,000 payments");
 
         assertThat(sizes.getLast().payments()).isGreaterThan(99_900);
         assertThat(sizes).allMatch(size -> size.xmlBytes() < 1 << 16);
+    }
+
+    /** B3260. */
+    @Test
+    void aCurrencyOrAnAmountThatIsFarTooLongIsRefusedWhereItIsRead() {
+        assertRefused(FILE.replace("USD", "X".repeat(1400)), "Ccy must be");
+        assertRefused(FILE.replace("1250.50", "1".repeat(1400)), "at most 18 digits");
+    }
+
+    /** B3260. */
+    @Test
+    void whatAPaymentLeavesBehindIsCountedUntilTheFileHasBeenRead() {
+        String names = IntStream.range(0, 1000)
+                .mapToObj(number -> "<%s%d/>".formatted("n".repeat(900), number))
+                .collect(Collectors.joining("", "<SplmtryData><Envlp><any>", "</any></Envlp></SplmtryData>"));
+        String heavy = PAYMENT.replace("</CdtTrfTxInf>", names + "</CdtTrfTxInf>");
+
+        Pain001.Size nearTheEnd = sizesOf(FILE.replace(PAYMENT, heavy + PAYMENT.repeat(100)))
+                .reversed()
+                .get(1);
+        assertThat(nearTheEnd.keptBytes()).isGreaterThan(3L * names.length());
+        assertThat(nearTheEnd.xmlBytes()).isGreaterThan(names.length());
+        assertThat(sizesOf(FILE.replace("TICKET-4471", "€".repeat(35)))
+                        .getLast()
+                        .keptBytes())
+                .isGreaterThanOrEqualTo(sizesOf(FILE).getLast().keptBytes() + 70 - 16);
+    }
+
+    private static List<Pain001.Size> sizesOf(String xml) {
+        var sizes = new ArrayList<Pain001.Size>();
+        var _ = Pain001.read(
+                new ByteArrayInputStream(xml.getBytes(StandardCharsets.UTF_8)), Optional.empty(), sizes::add);
+        return sizes;
+    }
+
+    /** B3221. */
+    @ParameterizedTest
+    @CsvSource({
+        "ISO-8859-1, UTF-8, false, UTF-8",
+        "utf-16, UTF-8, false, UTF-8",
+        "UTF-8, windows-1252, false, windows-1252",
+        "UTF-8, UTF-8, true, ISO-8859-1",
+        "UTF-16, UTF-16LE, true, UTF-8"
+    })
+    void aByteOrderMarkDecidesAndThenTheCharsetThatAFileIsSentWith(
+            String declared, Charset real, boolean marked, Charset sentIn) {
+        String xml = (marked ? "\ufeff" : "") + "<?xml version='1.0' encoding='%s'?>".formatted(declared) + FILE;
+
+        assertThat(Pain001.read(new ByteArrayInputStream(xml.getBytes(real)), Optional.of(sentIn), _ -> {})
+                        .transfers())
+                .isEqualTo(read(FILE).transfers());
+    }
+
+    @Test
+    void bytesThatAreNotInTheirCharsetAreRefused() {
+        var latin = new ByteArrayInputStream(FILE.getBytes(StandardCharsets.ISO_8859_1));
+
+        assertThatThrownBy(() -> Pain001.read(latin, Optional.of(StandardCharsets.UTF_8), _ -> {}))
+                .hasMessageContaining("not text in the charset");
     }
 
     @Test

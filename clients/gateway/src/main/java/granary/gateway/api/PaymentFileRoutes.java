@@ -31,13 +31,17 @@ import granary.protocol.transaction.TransactionKey;
 import io.javalin.config.RoutesConfig;
 import java.math.BigDecimal;
 import java.net.URI;
+import java.nio.charset.Charset;
 import java.time.Clock;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
+import org.eclipse.jetty.http.HttpField;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -134,13 +138,23 @@ public record PaymentFileRoutes(
     }
 
     private static PaymentInitiation read(ApiCall call) {
-        var kept = new AtomicReference<>(new Pain001.Size(0, 0, 0, 0));
-        PaymentInitiation file = call.streamedBody(xml -> Pain001.read(xml, size -> {
+        var kept = new AtomicReference<>(new Pain001.Size(0, 0, 0));
+        PaymentInitiation file = call.streamedBody(xml -> Pain001.read(xml, charsetOf(call), size -> {
             kept.set(size);
             call.share().hold(MemoryCosts.ofReadingFile(size));
         }));
         call.share().hold(MemoryCosts.ofPayingFile(Objects.requireNonNull(kept.get())));
         return file;
+    }
+
+    private static Optional<Charset> charsetOf(ApiCall call) {
+        var parameters = new TreeMap<String, String>(String.CASE_INSENSITIVE_ORDER);
+        try {
+            var _ = HttpField.getValueParameters(call.context().header("Content-Type"), parameters);
+            return Optional.ofNullable(parameters.get("charset")).map(Charset::forName);
+        } catch (IllegalArgumentException _) {
+            throw Problem.BAD_REQUEST.because("the charset in Content-Type is unknown. Send the file as UTF-8");
+        }
     }
 
     private void message(ApiCall call) {

@@ -27,12 +27,6 @@ public final class MemoryCosts {
 
     private static final long MAX_XML_TREE_BYTES = 80 << 20;
 
-    /** A payment of a file as it was read, without its remittance text. */
-    private static final long FILE_PAYMENT_BYTES = 448;
-
-    /** The terms of one block of a file, and its place in the report. */
-    private static final long FILE_BLOCK_BYTES = 640;
-
     /** What has decided a payment of a file, and its status. */
     private static final long FILE_STATUS_BYTES = 384;
 
@@ -42,10 +36,7 @@ public final class MemoryCosts {
     private MemoryCosts() {}
 
     public static long ofReadingFile(Pain001.Size size) {
-        return FILE_PAYMENT_BYTES * size.payments()
-                + FILE_BLOCK_BYTES * size.blocks()
-                + Character.BYTES * size.textChars()
-                + ofXml(size.xmlBytes());
+        return size.keptBytes() + ofXml(size.xmlBytes());
     }
 
     public static long ofPayingFile(Pain001.Size size) {

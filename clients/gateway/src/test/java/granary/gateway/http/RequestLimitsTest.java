@@ -45,7 +45,8 @@ class RequestLimitsTest {
         for (long bytes : List.of(
                 RequestClass.FILES.baseBytes + MemoryCosts.ofXml(16 << 20),
                 RequestClass.FILES.baseBytes
-                        + MemoryCosts.ofPayingFile(new Pain001.Size(100_000, 1_000, 140 * 100_000, 0)),
+                        + MemoryCosts.ofPayingFile(
+                                new Pain001.Size(100_000, 100_000 * (448 + 2 * 140) + 1_000 * 640, 0)),
                 RequestClass.BULK.baseBytes
                         + MemoryCosts.ofJson(RequestClass.BULK.maxBodyBytes, 20 * 10_000)
                         + MemoryCosts.ofPayments(10_000, 0),

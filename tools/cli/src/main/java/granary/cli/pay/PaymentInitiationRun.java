@@ -77,7 +77,7 @@ final class PaymentInitiationRun {
     private PaymentInitiation read() {
         try (var in = Files.newInputStream(options.file)) {
             Pain001.requireLength(Files.size(options.file));
-            return Pain001.read(in, _ -> {});
+            return Pain001.read(in, Optional.empty(), _ -> {});
         } catch (MalformedException e) {
             throw new SetupException(options.file + ": " + e.getMessage(), e);
         } catch (IOException e) {
