@@ -10,13 +10,12 @@ import java.util.Objects;
 import java.util.Properties;
 import org.postgresql.Driver;
 import org.postgresql.PGProperty;
-import org.postgresql.ssl.DefaultJavaSSLFactory;
 
 /**
  * Tries a URL's hosts one at a time. Given them all, the driver would look up one password and choose one kind of TLS for
  * the whole list, and would report only the last host's failure.
  */
-record DatabaseHosts(DatabaseUrl url) {
+record DatabaseHosts(DatabaseUrl url, DatabaseTls tls) {
     /** A mistake at any host is thrown in preference to an outage, which may be only a standby's. */
     Connection connect(Properties defaults) throws SQLException {
         SQLException worst = null;
@@ -67,24 +66,9 @@ record DatabaseHosts(DatabaseUrl url) {
         String bare = host.replaceAll("[\\[\\]]", "");
         Properties settings = url.settingsAt(bare, port, defaults);
         PGProperty.PG_HOST.set(settings, host);
-        chooseTls(settings, isLoopback(bare));
+        tls.applyTo(settings, isLoopback(bare));
         PGProperty.SOCKET_FACTORY.set(settings, TimedSockets.class.getName());
         return settings;
-    }
-
-    /** The driver's own default falls back to plain text, and believes any certificate. */
-    private static void chooseTls(Properties settings, boolean isLoopback) {
-        String authorities = PGProperty.SSL_ROOT_CERT.getOrNull(settings);
-        String mode = PGProperty.SSL_MODE.getOrNull(settings);
-        if (mode == null && !PGProperty.SSL.isPresent(settings) && !isLoopback) {
-            PGProperty.SSL_MODE.set(settings, "verify-full");
-        } else if ("require".equalsIgnoreCase(mode) && authorities != null) {
-            // PostgreSQL's own clients do this, and the driver would ignore the file.
-            PGProperty.SSL_MODE.set(settings, authorities.equals("system") ? "verify-full" : "verify-ca");
-        }
-        if ("system".equals(authorities)) {
-            PGProperty.SSL_FACTORY.set(settings, DefaultJavaSSLFactory.class.getName());
-        }
     }
 
     /** No other name counts, since it may mean another address at the next look-up. */

@@ -6,7 +6,7 @@ import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Properties;
@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.StringJoiner;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.postgresql.Driver;
 import org.postgresql.PGProperty;
 
@@ -46,6 +47,10 @@ public final class DatabaseUrl {
     /** The driver knows these of PostgreSQL's own names, though they are not among its properties. */
     private static final Set<String> ALSO_KNOWN = Set.of("host", "port", "dbname");
 
+    private static final Set<PGProperty> CASE_COUNTS =
+            Set.of(PGProperty.TARGET_SERVER_TYPE, PGProperty.CHANNEL_BINDING);
+    private static final Pattern WHOLE_NUMBER = Pattern.compile("-?[0-9]{1,10}");
+
     private final String jdbcUrl;
     private final Properties apart = new Properties();
 
@@ -71,12 +76,13 @@ public final class DatabaseUrl {
         }
         jdbcUrl = "jdbc:postgresql://" + parts.group("hosts") + "/"
                 + Objects.requireNonNullElse(parts.group("name"), "") + query;
-        requireKnownChoices(settings(new Properties()));
+        Properties settings = settings(new Properties());
+        Stream.of(PGProperty.values()).forEach(setting -> requireUsable(setting, settings));
     }
 
     /** What the URL says overrides the defaults. */
     Connection connect(Properties defaults) throws SQLException {
-        return new DatabaseHosts(this).connect(defaults);
+        return new DatabaseHosts(this, DatabaseTls.ofThisProcess()).connect(defaults);
     }
 
     /** Returns what the URL, the defaults and the driver's own files say. */
@@ -126,16 +132,35 @@ public final class DatabaseUrl {
         }
     }
 
-    /** The driver would report these mistakes as a failure to connect. */
-    private static void requireKnownChoices(Properties settings) {
-        for (PGProperty setting : new PGProperty[] {PGProperty.SSL_MODE, PGProperty.TARGET_SERVER_TYPE}) {
-            String value = settings.getProperty(setting.getName(), "");
-            String[] choices = Objects.requireNonNull(setting.getChoices());
-            if (!value.isEmpty() && Arrays.stream(choices).noneMatch(value::equalsIgnoreCase)) {
+    /** The driver would report such a mistake as a failure to connect, or take it for {@code false}. */
+    private static void requireUsable(PGProperty setting, Properties settings) {
+        String value = settings.getProperty(setting.getName());
+        if (value == null || setting == PGProperty.PG_PORT || (setting == PGProperty.SSL && value.isEmpty())) {
+            return;
+        }
+        String usual = String.valueOf(setting.getDefaultValue());
+        List<String> choices = setting == PGProperty.SSL || usual.matches("true|false")
+                ? List.of("true", "false")
+                : List.of(Objects.requireNonNullElse(setting.getChoices(), new String[0]));
+        if (WHOLE_NUMBER.matcher(usual).matches()) {
+            // The driver reads these two with a fraction.
+            boolean isUsable = (setting == PGProperty.LOGIN_TIMEOUT || setting == PGProperty.PROTOCOL_VERSION)
+                    ? value.matches("[0-9]+(\\.[0-9]+)?")
+                    : WHOLE_NUMBER.matcher(value).matches() && Long.parseLong(value) <= Integer.MAX_VALUE;
+            if (!isUsable) {
+                throw new SetupException("in the database's URL, %s must be a number".formatted(setting.getName()));
+            }
+        } else if (!choices.isEmpty()) {
+            List<String> words = setting == PGProperty.REQUIRE_AUTH ? List.of(value.split(",", -1)) : List.of(value);
+            if (!words.stream().allMatch(word -> isAmong(choices, word, CASE_COUNTS.contains(setting)))) {
                 throw new SetupException("in the database's URL, %s must be one of: %s"
                         .formatted(setting.getName(), String.join(", ", choices)));
             }
         }
+    }
+
+    private static boolean isAmong(List<String> choices, String word, boolean caseCounts) {
+        return caseCounts ? choices.contains(word) : choices.stream().anyMatch(word::equalsIgnoreCase);
     }
 
     private static String decoded(String text) {

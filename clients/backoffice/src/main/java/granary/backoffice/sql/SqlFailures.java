@@ -39,8 +39,9 @@ final class SqlFailures {
                         && POOLERS_REFUSAL.matcher(inWords(failure)).find())
                 || (state.equals(FAILED) && failure.getCause() == null && !isFromServer(failure))
                 || causesOf(failure)
-                        .anyMatch(cause ->
-                                cause instanceof GeneralSecurityException || cause instanceof FileNotFoundException);
+                        .anyMatch(cause -> cause instanceof GeneralSecurityException
+                                || cause instanceof FileNotFoundException
+                                || cause instanceof ReflectiveOperationException);
         return state.matches(PASSING) && !isMistake;
     }
 

@@ -13,6 +13,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Properties;
 import java.util.logging.Level;
 import java.util.logging.Logger;
@@ -27,6 +28,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.Driver;
 
 class DatabaseUrlTest {
+    private static final Path NOWHERE = Path.of("/nonexistent");
+
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
         postgresql://db:6432/ledger?user=ann&password=a%26b        | db 6432 ledger ann a&b
@@ -68,14 +71,61 @@ class DatabaseUrlTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
         postgresql://db.example/ledger                             | verify-full
-        postgresql://localhost,[::1],127.0.0.2,192.0.2.1/ledger    | null null null verify-full
+        postgresql://localhost,[::1],127.0.0.2,192.0.2.1/ledger    | prefer prefer prefer verify-full
         postgresql://localhost/ledger?host=db.example              | verify-full
         postgresql://127.0.0.1.example/ledger                      | verify-full
         postgresql://db.example/ledger?sslmode=disable             | disable
         postgresql://db.example/ledger?sslmode=require&sslrootcert=ca | verify-ca
+        postgresql://db.example/ledger?sslmode=require             | require
+        postgresql://localhost/ledger?sslrootcert=system           | verify-full
+        postgresql://localhost/ledger?ssl=true                     | verify-full
         """)
     void aHostBeyondLoopbackIsVerifiedUnlessTheUrlSaysOtherwise(String url, String modes) {
         assertThat(ofEachAttempt(url, "sslmode")).isEqualTo(modes);
+    }
+
+    /** B3222. */
+    @Test
+    void requireVerifiesByTheAuthorityThatPsqlWouldFind(@TempDir Path home) throws IOException {
+        String url = "postgresql://db.example/ledger?sslmode=require";
+        Path usual = Files.createFile(
+                Files.createDirectory(home.resolve(".postgresql")).resolve("root.crt"));
+
+        for (DatabaseTls tls : List.of(
+                new DatabaseTls(Map.of(), home),
+                new DatabaseTls(Map.of("HOME", home.toString()), NOWHERE),
+                new DatabaseTls(Map.of("PGSSLROOTCERT", usual.toString()), NOWHERE))) {
+            assertThat(ofEachAttempt(url, "sslmode", tls)).isEqualTo("verify-ca");
+            assertThat(ofEachAttempt(url, "sslrootcert", tls)).isEqualTo(usual.toString());
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"verify-ca, verify-ca verify-full", "disable, prefer verify-full"})
+    void theEnvironmentsModeCanOnlyAddToTheChecks(String mode, String modes) {
+        var tls = new DatabaseTls(Map.of("PGSSLMODE", mode), NOWHERE);
+
+        assertThat(ofEachAttempt("postgresql://localhost,db/ledger", "sslmode", tls))
+                .isEqualTo(modes);
+    }
+
+    /** B3222 and B3273. */
+    @ParameterizedTest
+    @CsvSource({
+        "sslrootcert=system&sslmode=verify-ca, needs sslmode=verify-full",
+        "sslrootcert=system&sslmode=prefer, needs sslmode=verify-full",
+        "ssl=false, sslmode=disable",
+        "ssl=require, ssl must be one of",
+        "sslmode=, sslmode must be one of",
+        "gssencmode=on, gssEncMode must be one of",
+        "targetServerType=PRIMARY, targetServerType must be one of",
+        "tcpKeepAlive=1, tcpKeepAlive must be one of",
+        "connect_timeout=5s, connectTimeout must be a number"
+    })
+    void aParameterThatCannotMeanWhatItSaysIsRefused(String query, String complaint) {
+        assertThatThrownBy(() -> ofEachAttempt("postgresql://db.example/ledger?" + query, "sslmode"))
+                .isInstanceOf(SetupException.class)
+                .hasMessageContaining(complaint);
     }
 
     /** B2710. */
@@ -93,7 +143,11 @@ class DatabaseUrlTest {
     }
 
     private static String ofEachAttempt(String url, String setting) {
-        return new DatabaseHosts(new DatabaseUrl(url))
+        return ofEachAttempt(url, setting, new DatabaseTls(Map.of(), NOWHERE));
+    }
+
+    private static String ofEachAttempt(String url, String setting, DatabaseTls tls) {
+        return new DatabaseHosts(new DatabaseUrl(url), tls)
                 .attempts(new Properties()).stream()
                         .map(settings -> String.valueOf(settings.getProperty(setting)))
                         .collect(Collectors.joining(" "));
