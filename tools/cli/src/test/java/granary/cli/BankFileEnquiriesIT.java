@@ -71,7 +71,8 @@ class BankFileEnquiriesIT extends GatewayFixture {
     void openAccounts() {
         payer = funded();
         payee = open(USD, 4);
-        iban = "DE89" + payer;
+        // The check digits count DE00 as 131400.
+        iban = "DE%02d%d".formatted(98 - Long.parseLong(payer + "131400") % 97, payer);
     }
 
     @AfterEach
@@ -275,6 +276,15 @@ class BankFileEnquiriesIT extends GatewayFixture {
 
         Files.writeString(ibans, "iban,account\n" + iban + "," + other + "\n");
         assertThat(pay(file).statuses()).isEqualTo("ACSC ACSC ACSC");
+    }
+
+    /** B3268. */
+    @Test
+    void anIbanWithWrongCheckDigitsIsRejectedForGood() {
+        String file = paying("mistyped", payer, List.of(new Payment("A", payee, "1")))
+                .replace("<Othr><Id>" + payee + "</Id></Othr>", "<IBAN>DE89370400440532013001</IBAN>");
+
+        assertThat(pay(file).statuses()).isEqualTo("RJCT RJCT AC03");
     }
 
     /** B2392. */

@@ -394,6 +394,24 @@ class InterbankIT extends GatewayFixture {
         assertThat(balances(north.customer, neighbour)).containsExactly("997.00", "2.00");
     }
 
+    /** B3267. The routed payments fill the file's first part. */
+    @Test
+    void anOwnerThatIsAwayHoldsUpNoLaterPartOfALargeFile() throws IOException {
+        south.offerRouteTo(north);
+        long neighbour = north.open(north.asset, "");
+        List<BankMessage.Payment> payments = IntStream.rangeClosed(0, FilePayer.AT_ONCE)
+                .mapToObj(row -> new BankMessage.Payment(
+                        "R" + row, row < FilePayer.AT_ONCE ? south.customer : neighbour, "0.01"))
+                .toList();
+        String file =
+                BankMessage.paying(code + "-large", north.customer, payments).replace("USD", "XXX");
+        GatewayCaller caller = north.caller("pay --may sign --unlimited");
+        south.server.close();
+
+        caller.payFile("?wait=120", file).join().problem("signer-unavailable");
+        assertThat(balances(north.customer, neighbour)).containsExactly("999.99", "0.01");
+    }
+
     /** B2372. An opening has room for three routes. */
     @Test
     void aBegunBulkWithFourRoutesEndsWhatOneCannotCarry() throws IOException {

@@ -17,6 +17,7 @@ import granary.client.interbank.RouteTable;
 import granary.client.keys.Attempt;
 import granary.client.keys.KeyAnswer;
 import granary.client.keys.KeyView;
+import granary.client.keys.PaymentKeys;
 import granary.client.sign.Wallet;
 import granary.client.trade.ProofBundle;
 import granary.client.trade.TradeException;
@@ -99,6 +100,12 @@ public record FilePayer(
                 ? Collections.nCopies(file.transfers().size(), new PaymentStatus.Pending())
                 : foreseen(file, new PaymentPlan(this, view, file.transfers(), open.forgotten()));
         return report(file, recorded(view, open, file), undecided, view.height());
+    }
+
+    /** Returns this payer with only so much time. */
+    FilePayer within(Duration time) {
+        Supplier<Duration> left = PaymentKeys.within(time);
+        return new FilePayer(log, client, wallet, ibans, routes, mandate, clock, left);
     }
 
     private FileStanding standing(KeyView view, PaymentInitiation file) {
@@ -187,58 +194,9 @@ public record FilePayer(
                         .spend(counted);
             }
         }
-        var pending = new ArrayList<PaymentStatus>(Collections.nCopies(uses.size(), new PaymentStatus.Pending()));
-        for (int first = 0;
-                first < undecided.size() && (first == 0 || timeLeft.get().isPositive());
-                first += AT_ONCE) {
-            try {
-                decidePart(
-                        file,
-                        open,
-                        undecided.subList(first, Math.min(first + AT_ONCE, undecided.size())),
-                        counted,
-                        uses,
-                        pending);
-            } catch (TradeException e) {
-                if (first == 0 || e.reason() != TradeException.Reason.UNANSWERED) {
-                    throw e;
-                }
-                break;
-            }
-        }
-        return report(file, uses, pending, 0);
-    }
-
-    /** Fills in the uses of those of these positions that are decided in time, and why any is left pending. */
-    private void decidePart(
-            PaymentInitiation file,
-            Open open,
-            List<Integer> undecided,
-            Set<CreditTransfer> counted,
-            List<Optional<KeyUse>> uses,
-            List<PaymentStatus> pending) {
-        List<PaymentKey> keys = undecided.stream()
-                .map(position -> log.names().item(open.key(), open.positions().get(position)))
-                .toList();
-        List<KeyAnswer> answers = log.keys().use(keys, timeLeft, attempt -> {
-            List<CreditTransfer> payments = attempt.open().stream()
-                    .map(index -> file.transfers().get(undecided.get(index)))
-                    .toList();
-            var plan = PaymentPlan.toSign(this, attempt.view(), payments, open.forgotten());
-            attempt.open().forEach(index -> pending.set(undecided.get(index), new PaymentStatus.Pending()));
-            plan.spend(counted);
-            mandate.requireInForce();
-            return plan.sign(attempt, (index, left) -> {
-                int position = undecided.get(index);
-                pending.set(position, foreseen(left, file.transfers().get(position)));
-            });
-        });
-        for (int index = 0; index < answers.size(); index++) {
-            if (answers.get(index) instanceof KeyAnswer.Used(KeyUse use, Optional<KeyAnswer.Own> own)) {
-                uses.set(undecided.get(index), Optional.of(use));
-                own.filter(_ -> !use.note()).ifPresent(sent -> mandate.answered(sent.answer()));
-            }
-        }
+        var payments = new UndecidedPayments(file, open, counted, uses);
+        payments.decide(this, undecided);
+        return report(file, uses, payments.pending(), 0);
     }
 
     /** What an old journal has as unpaid, another copy of it may have paid. */
@@ -283,7 +241,7 @@ public record FilePayer(
     }
 
     /** What the log has stays true, but a payer's own objection binds nobody until it has been noted. */
-    private static PaymentStatus foreseen(PaymentPlan.Step step, CreditTransfer payment) {
+    static PaymentStatus foreseen(PaymentPlan.Step step, CreditTransfer payment) {
         Optional<CreditTransfer> asked = Optional.of(payment);
         return switch (step) {
             case PaymentPlan.Pay _ -> new PaymentStatus.Acceptable();

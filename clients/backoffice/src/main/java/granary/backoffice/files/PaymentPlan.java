@@ -11,6 +11,7 @@ import granary.client.AccountFinder;
 import granary.client.interbank.ParExchange;
 import granary.client.interbank.PaymentRouter;
 import granary.client.interbank.Route;
+import granary.client.interbank.RouteGateway;
 import granary.client.keys.Attempt;
 import granary.client.keys.KeyView;
 import granary.client.keys.KeyedNote;
@@ -26,6 +27,7 @@ import granary.protocol.register.Account;
 import granary.protocol.transaction.Operation.Transfer;
 import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionBody;
+import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -52,8 +54,8 @@ final class PaymentPlan {
     sealed interface Step {}
 
     record Pay(CreditTransfer asked, Payable payable, Optional<Route> route, List<PaymentKey> guards) implements Step {
-        boolean needsOwner() {
-            return route.flatMap(Route::gateway).isPresent();
+        Optional<URI> owner() {
+            return route.flatMap(Route::gateway).map(RouteGateway::url);
         }
     }
 
@@ -145,27 +147,40 @@ final class PaymentPlan {
 
     /** Counts the transfers against the mandate, but for those that an earlier plan has counted, and adds them to those. */
     void spend(Set<CreditTransfer> counted) {
-        for (Step step : steps) {
-            if ((step instanceof Wait waiting ? waiting.pay : step) instanceof Pay pay && counted.add(pay.asked)) {
+        steps.stream().flatMap(step -> payOf(step).stream()).forEach(pay -> {
+            if (counted.add(pay.asked)) {
                 payer.mandate().spend(pay.payable.transfer().from(), pay.payable.asset(), pay.asked.amount());
             }
-        }
+        });
+    }
+
+    private static Optional<Pay> payOf(Step step) {
+        return (step instanceof Wait waiting ? waiting.pay : step) instanceof Pay pay
+                ? Optional.of(pay)
+                : Optional.empty();
     }
 
     /**
-     * The plan must be of the attempt's view and of its open keys, in their order. It may wait for routes' owners.
+     * The plan must be of the attempt's view and of its open keys, in their order. It may wait for one route's owner.
      *
+     * @param owner the only one that is asked, so that one who is slow or away holds up no other payment
      * @param left is told the index of each key that stays unused, and why
+     * @param putOff is told the index of each that stays unused because it needs another owner
      */
-    List<Transaction> sign(Attempt attempt, BiConsumer<Integer, Leave> left) {
+    List<Transaction> sign(
+            Attempt attempt, Optional<URI> owner, BiConsumer<Integer, Leave> left, BiConsumer<Integer, URI> putOff) {
         BiConsumer<Integer, Leave> leave = left.andThen((index, _) -> attempt.leave(index));
         Predicate<TransactionBody> lot = router.newLot();
-        // What needs no route's owner is a lot of its own, so that one who is slow or away cannot hold it up.
-        boolean asksOwners = steps.stream().noneMatch(step -> step instanceof Pay pay && !pay.needsOwner());
         var transfers = new ArrayList<Unsigned>();
         var notes = new ArrayList<TransactionBody>();
         for (int place = 0; place < steps.size(); place++) {
             int index = attempt.open().get(place);
+            Optional<URI> needed = payOf(steps.get(place)).flatMap(Pay::owner);
+            if (needed.isPresent() && !needed.equals(owner)) {
+                putOff.accept(index, needed.get());
+                attempt.leave(index);
+                continue;
+            }
             switch (steps.get(place)) {
                 case Write(FileRecord record, Fingerprint fingerprint, List<PaymentKey> guards) ->
                     notes.add(attempt.note(index, fingerprint, guards, record.toNote()));
@@ -173,7 +188,7 @@ final class PaymentPlan {
                 case Wait _ -> attempt.defer(index);
                 case Pay pay -> {
                     TransactionBody body = body(pay, attempt, index);
-                    if ((asksOwners || !pay.needsOwner()) && lot.test(body)) {
+                    if (lot.test(body)) {
                         transfers.add(new Unsigned(index, pay, body));
                     } else {
                         attempt.defer(index);

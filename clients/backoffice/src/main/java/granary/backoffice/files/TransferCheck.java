@@ -120,7 +120,11 @@ final class TransferCheck {
         return new Unpayable(new Declined(reason, argument), Optional.empty(), false);
     }
 
+    /** Another folder may know an IBAN, but not one whose own check digits show a mistake. */
     private static Unpayable unknown(Reason reason, AccountName name) {
+        if (name.scheme() == AccountName.Scheme.IBAN && !IbanTable.isPossible(name.id())) {
+            return unpayable(reason, "it is mistyped, as its form or its check digits show");
+        }
         return new Unpayable(new Declined(reason), Optional.empty(), name.scheme() == AccountName.Scheme.IBAN);
     }
 }
