@@ -71,6 +71,7 @@ public final class StorageNode implements NodeMachine {
     private final DatabaseScrubber scrubber;
     private final SharedRepairRate repairRate;
     private final VolumeRepairer volumeRepairer;
+    private final Packs packs;
     private final VolumeCatalogue catalogue;
     private final VolumePacker packer;
     private final ProofPruner pruner;
@@ -94,7 +95,7 @@ public final class StorageNode implements NodeMachine {
         evidenceStore.enter(identity.verifier());
         evidence = new EvidenceServer(host, evidenceStore);
         readiness = new StorageReadiness(identity, host, disk, pieceStore, missing);
-        var packs = new Packs(identity, disk.files());
+        packs = new Packs(identity, disk.files());
         catalogue = new VolumeCatalogue(identity.genesis().volumes(), host.monitor(), disk, packs);
         retention = new RetentionTracker(
                 identity,
@@ -163,6 +164,7 @@ public final class StorageNode implements NodeMachine {
     @Override
     public void enter(NodeIdentity identity) {
         withIntake(EpochIntake::close);
+        packs.enter(identity.epoch());
         hasLeft = identity.role() == Role.LEAVER;
         if (hasLeft) {
             intake = null;
@@ -238,7 +240,7 @@ public final class StorageNode implements NodeMachine {
                         "it has left, and only serves its pieces")
                 : StartStatus.amend(
                         withVolumes(readiness.status()),
-                        hasReadAll() && packer.hasPrunableBlocksBelow(readiness.completeHeight()),
+                        hasReadAll() && packer.hasPrunableBlocksBelow(mustHavePackedBelow()),
                         readiness.hasMetLoss() || catalogue.hasLacked() || scrubber.hasMetDamage());
     }
 
@@ -257,6 +259,10 @@ public final class StorageNode implements NodeMachine {
                 && retention.isComplete()
                 && !packer.lacksVolumeThrough(openingHeight)
                 && packer.hasPrunableBlocksBelow(openingHeight);
+    }
+
+    private long mustHavePackedBelow() {
+        return Math.max(readiness.completeHeight(), pruner.prunedBelowHeight());
     }
 
     private boolean hasReadAll() {

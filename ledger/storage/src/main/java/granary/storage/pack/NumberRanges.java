@@ -61,6 +61,14 @@ final class NumberRanges implements Encodable {
         return new NumberRanges(left);
     }
 
+    NumberRanges below(long until) {
+        return minus(of(until, Long.MAX_VALUE));
+    }
+
+    NumberRanges within(NumberRanges other) {
+        return minus(minus(other));
+    }
+
     boolean isEmpty() {
         return runs.isEmpty();
     }

@@ -7,6 +7,7 @@ import granary.protocol.port.DiskInventory;
 import granary.protocol.port.ImmutableFiles;
 import granary.protocol.port.ImmutableFiles.Name;
 import granary.protocol.volume.ClosedFiles;
+import granary.storage.store.StorageTable;
 import java.util.List;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
@@ -29,11 +30,11 @@ public record PackInventory(
     private static final List<String> KINDS = List.of(Packs.MANIFESTS, Packs.PACK, Packs.PROOFS);
 
     public static List<DiskInventory.Item> of(Disk disk) {
-        var volumes = VolumeCatalogue.Stored.on(disk);
+        var volumes = CatalogueRecord.on(disk);
         return List.of(
                 new DiskInventory.Item("volumes_closed", volumes.closed()),
                 new DiskInventory.Item("volumes_unpacked", volumes.unpacked().size()),
-                new DiskInventory.Item("volumes_pruned", VolumeCatalogue.floorOn(disk)),
+                new DiskInventory.Item("volumes_pruned", CatalogueRecord.floorOn(disk)),
                 new DiskInventory.Item(
                         "volumes_missing",
                         volumes.absent().plus(volumes.damaged()).size()));
@@ -41,8 +42,12 @@ public record PackInventory(
 
     /** Reads every file that should exist, and describes those that are missing or damaged. */
     public static List<String> flawsOn(Disk disk) {
-        var volumes = VolumeCatalogue.Stored.on(disk);
-        long floor = VolumeCatalogue.floorOn(disk);
+        var volumes = CatalogueRecord.on(disk);
+        long floor = CatalogueRecord.floorOn(disk);
+        // Files that have outlived their database are read too.
+        long closed = disk.get(StorageTable.FOLLOWED.first()) == null
+                ? disk.files().last(Packs.PACK).orElse(-1) + 1
+                : volumes.closed();
         // Volumes get their manifests newest first.
         long firstManifests = floor > 0
                 ? 0
@@ -53,7 +58,7 @@ public record PackInventory(
         return new PackInventory(
                         owner.network(),
                         owner.node().index(),
-                        volumes::closed,
+                        () -> closed,
                         volume -> !volumes.unpacked().contains(volume),
                         kind -> switch (kind) {
                             case Packs.MANIFESTS -> firstManifests;

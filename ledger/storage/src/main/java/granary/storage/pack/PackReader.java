@@ -37,6 +37,12 @@ public final class PackReader implements AutoCloseable {
     public static final class Findings {
         final SortedMap<Name, FileFlaw> flaws = new TreeMap<>();
 
+        /** The volumes whose files have only blocks that were given up. */
+        NumberRanges givenUp = NumberRanges.EMPTY;
+
+        /** The volumes that have the base of a recovery and blocks that it gave up, and whose proof file had been pruned. */
+        NumberRanges pathless = NumberRanges.EMPTY;
+
         private Findings() {}
 
         private void note(String kind, long volume, FileFlaw flaw) {
@@ -51,26 +57,31 @@ public final class PackReader implements AutoCloseable {
     private ImmutableFiles.@Nullable Reader proofs;
     private ImmutableFiles.@Nullable Reader manifests;
     private final Set<Long> headless = new HashSet<>();
+    private final List<PackSearch> searches;
 
-    /** The head with which the last search by time ended, and the earliest time for which it would again. */
-    private @Nullable PackHead reached;
+    /** Whether the files whose heads were read last all end on one block. A crash while they are replaced can leave two branches. */
+    private boolean areOfOneBranch;
 
-    private long reachedFromMillis;
     private long costBytes;
 
     PackReader(Packs packs) {
         this.packs = packs;
+        searches = List.of(
+                new PackSearch(packs::present, this::head, this::mayRead),
+                new PackSearch(packs::spare, this::head, this::mayRead));
     }
 
     /** Returns what the packs have of the batch. It was ordered at most a batch lifetime before its expiry, if at all. */
     public List<Piece> find(BatchKey key) {
-        PackHead head = firstEndingFrom(key.expiryMillis() - packs.lifetimeMillis);
-        while (head != null && head.first().timeMillis() <= key.expiryMillis()) {
-            List<Piece> pieces = findIn(head, key);
-            if (!pieces.isEmpty()) {
-                return pieces;
+        for (PackSearch search : searches) {
+            PackHead head = search.firstEndingFrom(key.expiryMillis() - packs.lifetimeMillis);
+            while (head != null && head.first().timeMillis() <= key.expiryMillis()) {
+                List<Piece> pieces = findIn(head, key);
+                if (!pieces.isEmpty()) {
+                    return pieces;
+                }
+                head = search.nextHead(head.volume() + 1, Long.MAX_VALUE);
             }
-            head = nextHead(head.volume() + 1, Long.MAX_VALUE);
         }
         return List.of();
     }
@@ -90,7 +101,7 @@ public final class PackReader implements AutoCloseable {
     /** Returns this seat's shard of the stripe that a peer asks for. Nothing is checked but the files' checksums. */
     public Optional<Shard> shard(StorageMessage.ShardRequest request) {
         long volume = packs.volumes.of(request.height());
-        PackHead head = packs.present().contains(volume) ? head(volume) : null;
+        PackHead head = packs.present().contains(volume) || packs.spare().contains(volume) ? head(volume) : null;
         long shardStart = 0;
         for (int number = 0; head != null && number < head.stripes().size(); number++) {
             PackHead.StripeEntry stripe = head.stripes().get(number);
@@ -166,11 +177,25 @@ public final class PackReader implements AutoCloseable {
         return Map.of();
     }
 
-    /** Returns null unless one of the volume's files has a sound head. */
+    /** Returns null unless one of the volume's files has a sound head, and that begins with a block which has not been given up. */
     @Nullable
     PackHead head(long volume) {
         PackHead head = packs.cached(volume);
-        return head != null || headless.contains(volume) ? head : readHead(volume);
+        if (head == null && !headless.contains(volume)) {
+            head = readHead(volume);
+        }
+        if (head != null && packs.isGivenUp(head.first())) {
+            findings.givenUp = findings.givenUp.plus(NumberRanges.of(volume));
+            return null;
+        }
+        return head;
+    }
+
+    /** Returns the volume's head as the files have it now, if all that can be read end on this block. */
+    Optional<PackHead> headEndingOn(long volume, Hash lastBlock) {
+        packs.forget(volume);
+        return Optional.ofNullable(readHead(volume))
+                .filter(head -> areOfOneBranch && head.last().digest().equals(lastBlock));
     }
 
     /** Notes what is amiss with the heads that the files have now. */
@@ -186,14 +211,13 @@ public final class PackReader implements AutoCloseable {
             if (pack != null && proofs != null) {
                 return new StripeFiles(pack, shardStart, proofs, proofsStart, stripe.batches())
                         .find(key, packs.code, packs.seat);
+            } else if (pack != null && packs.isGivenUp(head.last())) {
+                findings.pathless = findings.pathless.plus(NumberRanges.of(head.volume()));
             }
         } catch (StripeFiles.DamagedPartException _) {
             findings.note(Packs.PACK, head.volume(), FileFlaw.DAMAGED);
         } catch (MalformedException _) {
-            // Unless the files have been replaced since that head was read.
-            if (head.equals(readHead(head.volume()))) {
-                findings.note(Packs.PACK, head.volume(), FileFlaw.WRONG);
-            }
+            noteWrong(Packs.PACK, head);
         }
         return List.of();
     }
@@ -217,13 +241,21 @@ public final class PackReader implements AutoCloseable {
         } catch (StripeFiles.DamagedPartException _) {
             findings.note(Packs.MANIFESTS, head.volume(), FileFlaw.DAMAGED);
         } catch (MalformedException _) {
-            findings.note(Packs.MANIFESTS, head.volume(), FileFlaw.WRONG);
+            noteWrong(Packs.MANIFESTS, head);
         }
         return Optional.empty();
     }
 
+    /** The files are not wrong if they have been replaced since that head was read, or if only some of them have. */
+    private void noteWrong(String kind, PackHead head) {
+        if (head.equals(readHead(head.volume())) && areOfOneBranch) {
+            findings.note(kind, head.volume(), FileFlaw.WRONG);
+        }
+    }
+
     private @Nullable PackHead readHead(long volume) {
         open(volume);
+        areOfOneBranch = true;
         PackHead found = null;
         // The proofs are replaced first, so their head prevails.
         for (String kind : List.of(Packs.MANIFESTS, Packs.PACK, Packs.PROOFS)) {
@@ -233,6 +265,7 @@ public final class PackReader implements AutoCloseable {
                 PackHead head = file == null ? null : packs.headIn(file, volume);
                 if (head != null) {
                     packs.remember(head);
+                    areOfOneBranch &= found == null || found.last().equals(head.last());
                     found = head;
                 } else if (file != null) {
                     findings.note(kind, volume, FileFlaw.DAMAGED);
@@ -252,7 +285,7 @@ public final class PackReader implements AutoCloseable {
             return;
         }
         close();
-        if (costBytes < MAX_COST_BYTES) {
+        if (mayRead()) {
             costBytes += 2 * OPEN_COST_BYTES;
             openVolume = volume;
             pack = packs.files.open(new Name(Packs.PACK, volume));
@@ -270,42 +303,7 @@ public final class PackReader implements AutoCloseable {
         }
     }
 
-    /** Returns the head of the first volume whose last block is not before this time, by binary search. */
-    private @Nullable PackHead firstEndingFrom(long millis) {
-        if (reached != null
-                && millis >= reachedFromMillis
-                && millis <= reached.last().timeMillis()) {
-            return reached;
-        }
-        reached = null;
-        long low = 0;
-        for (long high = packs.present().last() + 1; low < high; ) {
-            long middle = (low + high) >>> 1;
-            PackHead head = nextHead(middle, high);
-            if (head != null && head.last().timeMillis() < millis) {
-                low = head.volume() + 1;
-            } else {
-                high = middle;
-                if (head != null) {
-                    reached = head;
-                    reachedFromMillis = Math.min(millis, head.first().timeMillis());
-                }
-            }
-        }
-        return reached;
-    }
-
-    /** Returns the first head that can be read of the volumes with {@code from <= number < until}. */
-    private @Nullable PackHead nextHead(long from, long until) {
-        NumberRanges present = packs.present();
-        for (long volume = present.ceiling(from);
-                volume < until && costBytes < MAX_COST_BYTES;
-                volume = present.ceiling(volume + 1)) {
-            PackHead head = head(volume);
-            if (head != null) {
-                return head;
-            }
-        }
-        return null;
+    private boolean mayRead() {
+        return costBytes < MAX_COST_BYTES;
     }
 }

@@ -138,12 +138,12 @@ final class PackWriter {
         }
     }
 
-    /** The proofs go first. New ones may stand in for a piece of the old pack, while old ones could name a piece that the new pack lacks. */
+    /** The proofs go first. New ones may stand in for a piece of the old pack, while old ones could name a piece that the new pack lacks. So old proofs are replaced even where none are needed. */
     Outcome publish(boolean mayLackProofs) {
         if (hasManifests()) {
             manifests.publish();
         }
-        if (!(mayLackProofs && hasManifests())) {
+        if (!(mayLackProofs && hasManifests()) || proofs.old != null) {
             proofs.publish();
         }
         pack.publish();

@@ -2,8 +2,10 @@ package granary.storage.pack;
 
 import granary.protocol.batch.BatchCode;
 import granary.protocol.batch.Piece;
+import granary.protocol.chain.BlockHeader;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.crypto.Hash;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.Volumes;
 import granary.protocol.port.ImmutableFiles;
 import granary.protocol.port.NodeIdentity;
@@ -30,10 +32,13 @@ public final class Packs {
     private final LinkedHashMap<Long, PackHead> heads = new LinkedHashMap<>(16, 1, true);
     private int cachedStripes;
     private volatile NumberRanges present = NumberRanges.EMPTY;
+    private volatile NumberRanges spare = NumberRanges.EMPTY;
+    private volatile Epoch epoch;
     private volatile boolean haveManifests;
 
     public Packs(NodeIdentity identity, ImmutableFiles files) {
         this.files = files;
+        epoch = identity.epoch();
         code = identity.verifier().batches().code();
         network = identity.epoch().network();
         seat = identity.self().index();
@@ -67,8 +72,43 @@ public final class Packs {
         return present;
     }
 
-    void setPresent(NumberRanges volumes) {
-        present = volumes;
+    /**
+     * The other volumes that have a pack on this disk. Such a pack counts for nothing, but it is served: a reader checks what it gets, and
+     * nobody else may have it.
+     */
+    NumberRanges spare() {
+        return spare;
+    }
+
+    void setServed(NumberRanges presentVolumes, NumberRanges spareVolumes) {
+        spare = spare.plus(spareVolumes);
+        present = presentVolumes;
+        spare = spareVolumes;
+    }
+
+    /** Lists the packs of the volumes that are not among these. */
+    NumberRanges foundBeside(NumberRanges known) {
+        NumberRanges others =
+                NumberRanges.of(0, files.last(PACK).orElse(-1) + 1).minus(known);
+        NumberRanges found = NumberRanges.EMPTY;
+        for (long from = others.ceiling(0); from < Long.MAX_VALUE; from = others.ceiling(others.lastOfRun(from) + 1)) {
+            for (long volume : files.numbers(PACK, from, others.lastOfRun(from) + 1)) {
+                found = found.plus(NumberRanges.of(volume));
+            }
+        }
+        return found;
+    }
+
+    public void enter(Epoch next) {
+        epoch = next;
+    }
+
+    /** Whether the block lies beyond the end of its epoch, as one does that a recovery gave up. */
+    boolean isGivenUp(BlockHeader block) {
+        Epoch known = epoch;
+        return known.knows(block.epoch())
+                && !block.isOpening()
+                && !known.isWithin(block.epoch(), block.height(), block.timeMillis());
     }
 
     /** Returns null if the head is damaged, and throws a {@link MalformedException} if the file is not this seat's of that volume. */

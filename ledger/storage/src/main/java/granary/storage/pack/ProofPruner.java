@@ -91,6 +91,7 @@ public final class ProofPruner {
         notices.enter(next.epoch());
         stripes.enter(next.epoch());
         readBack = 0;
+        deleted = NumberRanges.EMPTY;
         if (started) {
             start();
         }
@@ -106,6 +107,11 @@ public final class ProofPruner {
 
     public void receive(Peer sender, StorageMessage.ShardPart part) {
         stripes.receive(sender, part);
+    }
+
+    /** Returns the height below which the others may have deleted their blocks. */
+    public long prunedBelowHeight() {
+        return packs.volumes.firstHeight(Math.max(catalogue.floor(), notices.volumes()));
     }
 
     private void review() {
@@ -194,10 +200,7 @@ public final class ProofPruner {
     }
 
     private void deleteMore() {
-        NumberRanges due = catalogue
-                .manifested()
-                .minus(NumberRanges.of(catalogue.floor(), Long.MAX_VALUE))
-                .minus(deleted);
+        NumberRanges due = catalogue.manifested().below(catalogue.floor()).minus(deleted);
         if (deleting || due.isEmpty()) {
             return;
         }
@@ -206,7 +209,7 @@ public final class ProofPruner {
         long until = Math.min(due.lastOfRun(from) + 1, from + VOLUMES_PER_TASK);
         host.workers().runInBackground(() -> delete(from, until), count -> {
             deleting = false;
-            deleted = deleted.plus(NumberRanges.of(from, until));
+            deleted = deleted.plus(NumberRanges.of(from, until)).below(catalogue.floor());
             host.monitor().count("proof_files_deleted", count);
         });
     }

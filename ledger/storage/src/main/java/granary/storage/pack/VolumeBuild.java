@@ -9,6 +9,7 @@ import granary.protocol.port.Disk;
 import granary.protocol.port.Host;
 import granary.protocol.port.HostScope;
 import granary.protocol.port.UnreadableDataException;
+import granary.protocol.port.Writes;
 import granary.protocol.stripe.DecodedStripe;
 import granary.storage.store.BatchKey;
 import granary.storage.store.StorageTable;
@@ -66,6 +67,12 @@ final class VolumeBuild {
     private final PackWriter writer;
     private final boolean withManifests;
 
+    /**
+     * Whether each piece is synced to the database too. The old files of the volume with a recovery's base may have its only copy, and
+     * cannot be read with any of the new ones, as they would be after a crash between two replacements.
+     */
+    private final boolean savesPieces;
+
     /** The blocks that have come and are in no stripe yet, lowest first. */
     private final Deque<Block> uncut = new ArrayDeque<>();
 
@@ -82,7 +89,13 @@ final class VolumeBuild {
     private boolean abandoned;
 
     /** The anchor is the volume's last block, or one above it. */
-    VolumeBuild(Parts parts, long volume, BlockDescent.Anchor anchor, Consumer<PackWriter.Outcome> ended) {
+    VolumeBuild(
+            Parts parts,
+            long volume,
+            BlockDescent.Anchor anchor,
+            boolean savesPieces,
+            Consumer<PackWriter.Outcome> ended) {
+        this.savesPieces = savesPieces;
         this.parts = parts;
         this.volume = volume;
         this.ended = ended;
@@ -165,10 +178,10 @@ final class VolumeBuild {
     private void gather(Stripe stripe) {
         var opened = new OpenStripe(stripe);
         open.add(opened);
-        Consumer<StripeShare> done = share -> {
+        Consumer<StripeShare> done = share -> save(share, () -> {
             opened.share = share;
             advance();
-        };
+        });
         if (withManifests) {
             parts.peers()
                     .whenUncrowded(
@@ -180,6 +193,18 @@ final class VolumeBuild {
                             () -> ownHoldings(stripe),
                             own -> obtainRest(stripe, own, all -> done.accept(new StripeShare(all))));
         }
+    }
+
+    private void save(StripeShare share, Runnable then) {
+        if (!savesPieces) {
+            then.run();
+            return;
+        }
+        var writes = new Writes();
+        share.holdings().stream()
+                .filter(holding -> !holding.pieces().isEmpty())
+                .forEach(holding -> holding.putIn(writes));
+        parts.disk().sync(writes, () -> host.clock().after(0, then));
     }
 
     /** Runs as a task. */

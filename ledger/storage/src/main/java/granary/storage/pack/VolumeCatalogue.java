@@ -1,13 +1,9 @@
 package granary.storage.pack;
 
-import granary.protocol.codec.Encodable;
-import granary.protocol.codec.LayoutReader;
-import granary.protocol.codec.LayoutWriter;
 import granary.protocol.genesis.Volumes;
 import granary.protocol.port.Disk;
 import granary.protocol.port.ImmutableFiles;
 import granary.protocol.port.Monitor;
-import granary.protocol.port.UnreadableDataException;
 import granary.protocol.port.Writes;
 import granary.protocol.volume.FileFlaw;
 import granary.storage.store.StorageTable;
@@ -28,35 +24,11 @@ import granary.storage.store.StorageTable;
  * <p>In a ledger that prunes, a volume also needs its manifests. It is built again for them, and is not lacking while it has its proofs.
  * Neither of those two files makes it absent. The scrubber finds which are missing after every start, so the disk does not list them.
  * Below the <b>floor</b> a volume needs no proofs, and is lacking without its manifests.
+ *
+ * <p>Files count as sound only once this incarnation has built them, or the {@link PackLinker} has <b>linked</b> them to the chain. Until then they are
+ * served, and justify no deletion. A volume whose files prove to be of another branch is absent, and one that has files of this branch is no longer.
  */
 public final class VolumeCatalogue {
-    /** The record on disk. */
-    record Stored(long closed, NumberRanges unpacked, NumberRanges absent, NumberRanges damaged) implements Encodable {
-        /**
-         * Files can outlive a database. A pack is made only of a closed volume, so the last one shows how many there were. An old
-         * copy of the database must not take them unread, since it would then delete its own pieces.
-         */
-        static Stored on(Disk disk) {
-            byte[] stored = disk.get(StorageTable.VOLUMES.first());
-            boolean isEmpty = disk.get(StorageTable.FOLLOWED.first()) == null;
-            return stored == null
-                    ? new Stored(
-                            isEmpty ? disk.files().last(Packs.PACK).orElse(-1) + 1 : 0,
-                            NumberRanges.EMPTY,
-                            NumberRanges.EMPTY,
-                            NumberRanges.EMPTY)
-                    : UnreadableDataException.decodeStored(
-                            stored,
-                            in -> new Stored(
-                                    in.i64(), NumberRanges.read(in), NumberRanges.read(in), NumberRanges.read(in)));
-        }
-
-        @Override
-        public void write(LayoutWriter out) {
-            out.i64(closed).put(unpacked).put(absent).put(damaged);
-        }
-    }
-
     private final Volumes volumes;
     private final Monitor monitor;
     private final Disk disk;
@@ -73,6 +45,13 @@ public final class VolumeCatalogue {
     private NumberRanges wrong = NumberRanges.EMPTY;
     private NumberRanges withoutManifests = NumberRanges.EMPTY;
     private NumberRanges withoutProofs = NumberRanges.EMPTY;
+    private NumberRanges unlinked;
+    private NumberRanges spare;
+
+    /** The volumes whose spare files could not be linked. */
+    private NumberRanges unfit = NumberRanges.EMPTY;
+
+    private NumberRanges pathless = NumberRanges.EMPTY;
     private int reopenings;
     private boolean unsaved = true;
     private boolean hasLacked;
@@ -82,18 +61,15 @@ public final class VolumeCatalogue {
         this.monitor = monitor;
         this.disk = disk;
         this.packs = packs;
-        Stored stored = Stored.on(disk);
+        CatalogueRecord stored = CatalogueRecord.on(disk);
         closed = stored.closed();
-        floor = floorOn(disk);
+        floor = CatalogueRecord.floorOn(disk);
         unpacked = stored.unpacked();
         absent = stored.absent();
         damaged = stored.damaged();
+        unlinked = present();
+        spare = packs.foundBeside(unlinked);
         onChanged();
-    }
-
-    static long floorOn(Disk disk) {
-        byte[] stored = disk.get(StorageTable.FLOOR.first());
-        return stored == null ? 0 : UnreadableDataException.decodeStored(stored, LayoutReader::i64);
     }
 
     /** Whether the block is in a closed volume, so that following it must queue no repair. */
@@ -117,19 +93,34 @@ public final class VolumeCatalogue {
         saveIn(writes);
     }
 
-    /** The blocks above this height were sealed by retired keys. Their volumes are built again when they truly close. */
+    /** Whether the node counts on a volume that ends above this height. */
+    public boolean reachesAbove(long height) {
+        return Math.max(closed, floor) > volumes.closedAt(height);
+    }
+
+    /** The blocks above this height may be of another branch. Their files are spare until their volumes close again. */
     public void reopenAbove(long height, Writes writes) {
         var reopened = NumberRanges.of(volumes.closedAt(height), closed);
+        spare = spare.plus(present());
         closed = Math.min(closed, volumes.closedAt(height));
+        floor = Math.min(floor, closed);
+        writes.put(StorageTable.FLOOR.first(), CatalogueRecord.floorRow(floor));
         unpacked = unpacked.minus(reopened);
         absent = absent.minus(reopened);
         damaged = damaged.minus(reopened);
         wrong = wrong.minus(reopened);
         withoutManifests = withoutManifests.minus(reopened);
         withoutProofs = withoutProofs.minus(reopened);
-        reopenings++;
+        unlinkAll();
         onChanged();
         saveIn(writes);
+    }
+
+    /** The node leaves the chain to which its files were linked. */
+    public void unlinkAll() {
+        unlinked = present();
+        unfit = NumberRanges.EMPTY;
+        reopenings++;
     }
 
     /** The database has lost a piece, which may be of any unpacked volume. */
@@ -141,12 +132,35 @@ public final class VolumeCatalogue {
 
     public void report(PackReader.Findings findings) {
         findings.flaws.forEach(this::report);
+        pathless = pathless.plus(findings.pathless).within(spare);
+        if (!findings.givenUp.isEmpty()) {
+            markAbsent(findings.givenUp.within(unlinked));
+            spare = spare.minus(findings.givenUp);
+            onChanged();
+        }
     }
 
     /** The first charter that prunes has begun. */
     void requireManifests() {
         packs.requireManifests();
         withoutManifests = packs.present();
+    }
+
+    /** Files that the node had not counted on take the place of a build. The caller then reports their flaws. */
+    void onLinked(long volume) {
+        var one = NumberRanges.of(volume).within(toLink());
+        unlinked = unlinked.minus(one);
+        absent = absent.minus(one);
+        onChanged();
+    }
+
+    /** The volume's files are of another branch, or have no head. Its build may still find pieces in them. */
+    void onUnfit(long volume) {
+        var one = NumberRanges.of(volume).within(toLink());
+        markAbsent(one);
+        spare = spare.plus(one);
+        unfit = unfit.plus(one);
+        onChanged();
     }
 
     void report(ImmutableFiles.Name file, FileFlaw flaw) {
@@ -169,8 +183,7 @@ public final class VolumeCatalogue {
             noteMissing(file);
         } else if (flaw == FileFlaw.MISSING && packs.present().contains(volume)) {
             monitor.count("packs_damaged", damaged.contains(volume) ? 0 : 1);
-            absent = absent.plus(one);
-            damaged = damaged.minus(one);
+            markAbsent(one);
             onChanged();
         } else if (packs.present().contains(volume) && !damaged.contains(volume)) {
             monitor.count("packs_damaged", 1);
@@ -187,7 +200,7 @@ public final class VolumeCatalogue {
         unpacked = unpacked.minus(one);
         absent = absent.minus(one);
         damaged = damaged.minus(one);
-        packs.forget(volume);
+        unlinked = unlinked.minus(one);
         onChanged();
         save();
     }
@@ -219,17 +232,13 @@ public final class VolumeCatalogue {
 
     /** The floor rises only once the disk has it, so a start never misses a proof file that was deleted. */
     void raiseFloor(long volume, Runnable synced) {
-        disk.sync(
-                new Writes()
-                        .put(
-                                StorageTable.FLOOR.first(),
-                                new LayoutWriter().i64(volume).toArray()),
-                () -> {
-                    floor = volume;
-                    withoutProofs = withoutProofs.minus(NumberRanges.of(0, floor));
-                    hasLacked |= !lacking().isEmpty();
-                    synced.run();
-                });
+        int reopeningsBefore = reopenings;
+        disk.sync(new Writes().put(StorageTable.FLOOR.first(), CatalogueRecord.floorRow(volume)), () -> {
+            floor = reopenings == reopeningsBefore ? volume : floor;
+            withoutProofs = withoutProofs.minus(NumberRanges.of(0, floor));
+            hasLacked |= !lacking().isEmpty();
+            synced.run();
+        });
     }
 
     /** The volumes whose packs and manifests have no known flaw. */
@@ -244,7 +253,7 @@ public final class VolumeCatalogue {
     NumberRanges lacking() {
         return absent.plus(damaged)
                 .plus(withoutProofs)
-                .plus(withoutManifests.minus(NumberRanges.of(floor, Long.MAX_VALUE)))
+                .plus(withoutManifests.below(floor))
                 .plus(wrong.minus(unpacked));
     }
 
@@ -265,13 +274,40 @@ public final class VolumeCatalogue {
         return unpacked.plus(withoutManifests).plus(lacking()).minus(wrong);
     }
 
+    /** The absent volumes that only a build can bring back. */
+    NumberRanges toReplace() {
+        return absent.minus(toLink()).minus(wrong);
+    }
+
+    NumberRanges toLink() {
+        return unlinked.plus(absent.within(spare).minus(unfit));
+    }
+
+    /** The volumes whose old pack was asked for a piece, and needs its proof file again. See {@link PackReader.Findings#pathless}. */
+    NumberRanges pathless() {
+        return pathless;
+    }
+
+    void forgetPathless(long volume) {
+        pathless = pathless.minus(NumberRanges.of(volume));
+    }
+
     NumberRanges withoutManifests() {
         return withoutManifests;
     }
 
-    /** The volumes whose files have no known flaw. */
+    /** The volumes whose files are linked to the chain, and have no known flaw. */
     NumberRanges sound() {
-        return packs.present().minus(lacking()).minus(wrong);
+        return packs.present().minus(unlinked).minus(lacking()).minus(wrong);
+    }
+
+    private NumberRanges present() {
+        return NumberRanges.of(0, closed).minus(unpacked).minus(absent);
+    }
+
+    private void markAbsent(NumberRanges some) {
+        absent = absent.plus(some);
+        damaged = damaged.minus(some);
     }
 
     private void noteMissing(ImmutableFiles.Name file) {
@@ -296,11 +332,16 @@ public final class VolumeCatalogue {
     private void onChanged() {
         unsaved = true;
         hasLacked |= !lacking().isEmpty();
-        packs.setPresent(NumberRanges.of(0, closed).minus(unpacked).minus(absent));
+        NumberRanges present = present();
+        unlinked = unlinked.within(present);
+        spare = spare.minus(present);
+        pathless = pathless.within(spare);
+        packs.setServed(present, spare);
     }
 
     private Writes saveIn(Writes writes) {
         unsaved = false;
-        return writes.put(StorageTable.VOLUMES.first(), new Stored(closed, unpacked, absent, damaged).encode());
+        return writes.put(
+                StorageTable.VOLUMES.first(), new CatalogueRecord(closed, unpacked, absent, damaged).encode());
     }
 }

@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * Builds the files of one closed volume after another, newest first, and scrubs those that exist. The order gives every build
  * its anchor: the pack above names the volume's last block, and the newest volume lies just below a sealed block.
  * A volume that cannot be built waits until the others have had their turn.
+ *
+ * <p>A forced recovery may have its base in a volume whose proofs are pruned. The batches that it keeps are then only in the stripes of the
+ * old branch. So the old volume is built once more, which restores its proof file, and every repair can get those pieces in the usual way.
  */
 public final class VolumePacker {
     /** How often an idle packer looks for a volume to build. */
@@ -41,12 +44,11 @@ public final class VolumePacker {
     /** The longest that a build which gets nothing keeps other volumes waiting. */
     private static final long MOST_STALL_MILLIS = 600_000;
 
-    private record Start(Optional<BlockDescent.Anchor> anchor, PackReader.Findings findings) {}
-
     private final Host host;
     private final VolumeBuild.Parts parts;
     private final VolumeCatalogue catalogue;
-    private final Supplier<BlockHeader> sealed;
+    private final PackLinker linker;
+    private final BlockDescent linkingBlocks;
     private final PackedPieceSweeper sweeper;
     private final FileScrubber scrubber;
     private final RepairProgress progress;
@@ -56,6 +58,10 @@ public final class VolumePacker {
     private boolean started;
     private boolean hasSweptAll;
     private boolean busy;
+
+    /** Whether the last build was of an old branch. It takes turns with the others, since it fails once the peers have replaced their packs. */
+    private boolean ofOldBranch;
+
     private boolean hadWork;
     private long packFromMillis = Long.MIN_VALUE;
     private long retryFromMillis = Long.MIN_VALUE;
@@ -76,7 +82,6 @@ public final class VolumePacker {
             Supplier<BlockHeader> sealed) {
         this.host = host;
         this.catalogue = catalogue;
-        this.sealed = sealed;
         parts = new VolumeBuild.Parts(
                 host,
                 disk,
@@ -89,17 +94,19 @@ public final class VolumePacker {
                 new PackingPace(identity.genesis(), catalogue, host));
         sweeper = new PackedPieceSweeper(host, disk, packs, catalogue, index);
         progress = new RepairProgress(host, "volumes");
-        scrubber = new FileScrubber(
-                host,
-                pace,
-                disk,
-                new PackInventory(packs.network, packs.seat, catalogue::closed, _ -> true, catalogue::firstWith),
-                catalogue::report);
+        var inventory =
+                new PackInventory(packs.network, packs.seat, catalogue::closed, _ -> true, catalogue::firstWith);
+        scrubber = new FileScrubber(host, pace, disk, inventory, catalogue::report);
+        linkingBlocks = new BlockDescent(identity, host);
+        linker = new PackLinker(parts, inventory, linkingBlocks, sealed, () -> {
+            hasSweptAll = false;
+            review();
+        });
     }
 
     /** Call this when the node starts, and whenever a volume may have closed. A ledger without one needs no timer. */
     public void wake() {
-        if (!started && catalogue.closed() > 0) {
+        if (!started && (catalogue.closed() > 0 || !parts.packs().spare().isEmpty())) {
             started = true;
             scrubber.start();
             host.clock().every(REVIEW_MILLIS, this::review);
@@ -111,6 +118,7 @@ public final class VolumePacker {
 
     public void enter(Verifier next) {
         parts.blocks().enter(next.epoch());
+        linkingBlocks.enter(next.epoch());
         parts.stripes().enter(next);
         if (!parts.packs().haveManifests()
                 && StripeReader.prunableAfterMillis(next.epoch()).isPresent()) {
@@ -120,23 +128,26 @@ public final class VolumePacker {
 
     public void connected(Peer peer) {
         parts.blocks().connected(peer);
+        linkingBlocks.connected(peer);
         parts.stripes().connected(peer);
     }
 
     public void receive(Peer sender, ChainMessage.Ancestors answer) {
         parts.blocks().receive(sender, answer);
+        linkingBlocks.receive(sender, answer);
     }
 
     public void receive(Peer sender, StorageMessage.PiecesAnswer answer) {
         parts.stripes().receive(sender, answer);
         if (answer instanceof StorageMessage.ShardPart part) {
             parts.blocks().receive(sender, part);
+            linkingBlocks.receive(sender, part);
         }
     }
 
-    /** Whether the node has checked all its files since it started. */
+    /** Whether the node has read all its files since it started, and linked them to the chain. */
     public boolean hasReadFiles() {
-        return scrubber.hasReadAll();
+        return scrubber.hasReadAll() && catalogue.toLink().isEmpty();
     }
 
     /** Whether the node is known to lack a closed volume with a block up to this height. */
@@ -188,11 +199,14 @@ public final class VolumePacker {
             build.abandon();
         } else if (build != null
                 && build.stalledMillis() > stallMillis
-                && catalogue.toBuild().size() > 1) {
+                && catalogue.toBuild().plus(catalogue.toLink()).size()
+                                + catalogue.pathless().size()
+                        > 1) {
             stallMillis = Math.min(2 * stallMillis, MOST_STALL_MILLIS);
             build.abandon();
         }
         measure();
+        linker.review(postponed);
         long nowMillis = host.clock().steadyMillis();
         NumberRanges waiting = catalogue.toBuild();
         if (!hadWork && !waiting.isEmpty()) {
@@ -200,15 +214,18 @@ public final class VolumePacker {
             stallMillis = LEAST_STALL_MILLIS;
         }
         hadWork = !waiting.isEmpty();
-        if (scrubber.hasListedAll() && !hadWork && !hasSweptAll) {
+        if (scrubber.hasListedAll() && !hadWork && catalogue.toLink().isEmpty() && !hasSweptAll) {
             // The last incarnation may have died between publishing a pack and deleting its pieces.
             hasSweptAll = true;
             sweeper.sweepNewestRun();
         }
-        if (scrubber.hasListedAll()
-                && hadWork
-                && !busy
-                && nowMillis >= retryFromMillis
+        if (!scrubber.hasListedAll() || busy || nowMillis < retryFromMillis) {
+            return;
+        }
+        ofOldBranch = !ofOldBranch && !catalogue.pathless().isEmpty();
+        if (ofOldBranch) {
+            begin(catalogue.pathless().last());
+        } else if (!buildable().isEmpty()
                 && (nowMillis >= packFromMillis || !catalogue.lacking().isEmpty())) {
             busy = true;
             long volume = nextVolume();
@@ -217,16 +234,18 @@ public final class VolumePacker {
         }
     }
 
+    /** A volume waits until its own files and those above it have been compared with the chain. */
+    private NumberRanges buildable() {
+        return catalogue.toBuild().minus(catalogue.toLink()).minus(NumberRanges.of(0, linker.nextVolume()));
+    }
+
     private long nextVolume() {
-        if (catalogue.toBuild().minus(postponed).isEmpty()) {
+        if (buildable().minus(postponed).isEmpty()) {
             postponed = NumberRanges.EMPTY;
         }
-        NumberRanges urgent = catalogue
-                .lacking()
-                .plus(catalogue.unpacked())
-                .minus(catalogue.wrong())
-                .minus(postponed);
-        return (urgent.isEmpty() ? catalogue.toBuild().minus(postponed) : urgent).last();
+        NumberRanges due = buildable().minus(postponed);
+        NumberRanges urgent = due.within(catalogue.lacking().plus(catalogue.unpacked()));
+        return (urgent.isEmpty() ? due : urgent).last();
     }
 
     private boolean isAnchorStale() {
@@ -244,34 +263,28 @@ public final class VolumePacker {
 
     /** After a jump, the sealed block may lie years above the volume. */
     private void beginIfStillNewest(long volume) {
-        if (volume != nextVolume()) {
-            busy = false;
-            return;
+        busy = false;
+        if (volume == nextVolume()) {
+            begin(volume);
         }
-        long above = catalogue.sound().ceiling(volume + 1);
-        BlockHeader top = sealed.get();
-        reopeningsAtBegin = catalogue.reopenings();
-        host.workers().runInBackground(() -> findAnchor(volume, above, top), start -> {
-            catalogue.report(start.findings());
-            busy = start.anchor().isPresent() && catalogue.toBuild().contains(volume);
-            if (busy) {
-                build = new VolumeBuild(
-                        parts, volume, start.anchor().orElseThrow(), outcome -> onEnded(volume, outcome));
-                build.advance();
-            }
-        });
     }
 
-    /** Runs as a task. It also looks at the volume's own files, since wrong ones must not be replaced. */
-    private Start findAnchor(long volume, long above, BlockHeader top) {
-        try (PackReader reader = parts.packs().reader()) {
-            reader.checkHeads(volume);
-            Optional<BlockDescent.Anchor> anchor = above < Long.MAX_VALUE
-                    ? Optional.ofNullable(reader.head(above)).map(head -> BlockDescent.Anchor.parentOf(head.first()))
-                    : Optional.of(new BlockDescent.Anchor(top.height(), top.digest()));
-            return new Start(
-                    anchor.filter(found -> found.height() >= parts.volumes().lastHeight(volume)), reader.findings());
-        }
+    private void begin(long volume) {
+        busy = true;
+        reopeningsAtBegin = catalogue.reopenings();
+        host.workers().runInBackground(linker.startOf(volume), start -> {
+            catalogue.report(start.findings());
+            Optional<BlockDescent.Anchor> anchor = ofOldBranch ? start.givenUp() : start.anchor();
+            busy = anchor.isPresent() && (ofOldBranch || catalogue.toBuild().contains(volume));
+            if (busy) {
+                boolean savesPieces = !ofOldBranch && start.givenUp().isPresent();
+                build = new VolumeBuild(
+                        parts, volume, anchor.orElseThrow(), savesPieces, outcome -> onEnded(volume, outcome));
+                build.advance();
+            } else if (ofOldBranch) {
+                catalogue.forgetPathless(volume);
+            }
+        });
     }
 
     private void onEnded(long volume, PackWriter.Outcome outcome) {
@@ -279,7 +292,10 @@ public final class VolumePacker {
         build = null;
         busy = false;
         lastOutcome = outcome;
-        if (outcome == PackWriter.Outcome.DONE && !isAnchorStale()) {
+        parts.packs().forget(volume);
+        if (ofOldBranch && outcome == PackWriter.Outcome.DONE) {
+            catalogue.forgetPathless(volume);
+        } else if (outcome == PackWriter.Outcome.DONE && !isAnchorStale()) {
             host.monitor()
                     .count(
                             catalogue.unpacked().contains(volume)

@@ -3,6 +3,7 @@ package granary.storage.repair;
 import granary.protocol.certificate.CertifiedBatch;
 import granary.protocol.chain.BlockHeader;
 import granary.protocol.chain.ChainSegment;
+import granary.protocol.chain.Handover;
 import granary.protocol.follow.ChainFollower;
 import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.NodeId;
@@ -85,15 +86,18 @@ public final class RetentionTracker {
     public void start() {
         follower.ifReplaced(this::leaveGivenUpChain);
         follower.start();
+        heedRecoveriesAfter(sealedBlock().epoch());
         reviewUntilAtTip();
     }
 
     public void enter(NodeIdentity next) {
+        long ended = identity.epoch().number();
         identity = next;
         earlier = new EarlierPieces(disk, pieceStore, missing, next.epoch().number());
         deleter.enter(next.verifier());
         jumper.enter(next.epoch());
         follower.enter(next.verifier());
+        heedRecoveriesAfter(ended);
         review();
     }
 
@@ -147,22 +151,19 @@ public final class RetentionTracker {
 
     /** Follows the chain again from its start, as after a loss of the disk, but keeps every piece that is here. */
     public void findAbsentPieces() {
-        var writes = new Writes();
-        readiness.recordLoss(writes);
-        catalogue.distrustDatabase(writes);
-        followAgain(ResumePoint.first(identity.epoch()), writes);
+        followFromStart(new Writes());
     }
 
     /**
      * The others may have pruned the paths of the pieces that this node still lacks up to that height, and it could then never close their
-     * volume. So it goes back to its sealed point, from which it jumps, and repairs those volumes whole.
+     * volume. So it goes back to block 0, from which it jumps, and repairs those volumes whole.
      */
     public void onOutrun(long height) {
         if (missing.size() > 0 && pieceStore.followed().height() >= height) {
             var writes = new Writes();
             readiness.recordLoss(writes);
             forgetRepairs(writes);
-            followAgain(sealed.get(), writes);
+            followAgain(ResumePoint.first(identity.epoch()), writes);
         }
     }
 
@@ -185,18 +186,40 @@ public final class RetentionTracker {
         }
         forgetRepairs(writes);
         boolean hasEnded = sealedBlock().epoch() < identity.epoch().number();
-        // A handover rules a sealed block out only if retired keys have sealed it, and fooled a node that knew no later
-        // epoch.
-        boolean isForged =
+        // A forced recovery can rule out a sealed block. So can any handover, if retired keys sealed that block.
+        boolean isRuledOut =
                 hasEnded && sealedBlock().height() > 0 && pieceStore.followed().equals(sealedBlock());
-        if (isForged) {
+        if (isRuledOut) {
             catalogue.reopenAbove(
-                    identity.epoch().at(sealedBlock().epoch()).start().height(), writes);
+                    identity.epoch().at(sealedBlock().epoch() + 1).start().height() - 1, writes);
+            followFromStart(writes);
+        } else if (hasEnded && sealedBlock().height() > 0) {
+            followAgain(sealed.get(), writes);
+        } else {
+            catalogue.unlinkAll();
+            followAgain(ResumePoint.first(identity.epoch()), writes);
         }
-        followAgain(hasEnded && !isForged ? sealed.get() : ResumePoint.first(identity.epoch()), writes);
         if (follower.isAstray()) {
             leaveGivenUpChain();
         }
+    }
+
+    /** A node that has gone back to block 0 keeps its closed volumes, and has no sealed block by which to notice that they were given up. */
+    private void heedRecoveriesAfter(long epoch) {
+        for (Handover handover : identity.verifier().handovers()) {
+            long base = handover.header().height() - 1;
+            if (handover.epoch() > epoch && handover.block().isOfRecovery() && catalogue.reachesAbove(base)) {
+                var writes = new Writes();
+                catalogue.reopenAbove(base, writes);
+                followFromStart(writes);
+            }
+        }
+    }
+
+    private void followFromStart(Writes writes) {
+        readiness.recordLoss(writes);
+        catalogue.distrustDatabase(writes);
+        followAgain(ResumePoint.first(identity.epoch()), writes);
     }
 
     /** The skipped volumes are repaired as files, so their pieces leave the queues. */
