@@ -109,10 +109,12 @@ public final class PackedHistory implements Observer {
         return batches;
     }
 
-    /** Whether the node has sound files of the first so many volumes. */
+    /** Whether the node has sound files of the first so many volumes of the chain. */
     public boolean hasPacked(SimNode node, long count) {
         return LongStream.range(0, count)
-                .allMatch(volume -> packOf(node, volume).isPresent());
+                .allMatch(volume -> packOf(node, volume)
+                        .filter(pack -> chain.has(pack.last()))
+                        .isPresent());
     }
 
     /** Whether the node's files of the volume with this height have a true piece of the batch, rot aside. */
@@ -251,7 +253,7 @@ public final class PackedHistory implements Observer {
                     stripe.blocksBytes(),
                     Bytes.wrap(shard.raw(blocksCode.pieceLength(stripe.blocksBytes())))));
             pieces.putAll(stripe.oddPieces());
-            for (long height = stripe.firstHeight(); height < above; height++) {
+            for (long height = stripe.firstHeight(); height < above && isKept(height, volume.last()); height++) {
                 for (BatchHeader header : chain.block(height).batches()) {
                     var data = Bytes.wrap(shard.raw(code.pieceLength(header)));
                     pieces.computeIfAbsent(
@@ -264,6 +266,11 @@ public final class PackedHistory implements Observer {
             above = stripe.firstHeight();
         }
         return new Pack(volume.last(), stripes, pieces);
+    }
+
+    /** Whether the chain has a block at this height that no recovery has put in the place of one below that last block. */
+    private boolean isKept(long height, BlockHeader last) {
+        return height <= chain.tip().height() && chain.header(height).epoch() <= last.epoch();
     }
 
     private static String kindOfProofs(SimNode node, long volume) {

@@ -276,6 +276,22 @@ class PrunedVolumesTest {
         assertThat(ledger.checkers().packs().hasPacked(node, volumes / 2)).isTrue();
     }
 
+    /** B3248. */
+    @Test
+    void aHolderThatStopsPackingIsNotVerifiedOnceTheOthersHavePruned() {
+        SimNode node = ledger.storage().getLast();
+        node.disk().files().setRoom(0);
+        long unpacked = packing.closedVolumes() + 1;
+
+        world.runUntil(() -> ledger.checkers().pruned().prunedVolumes() > unpacked, 120_000);
+        world.runFor(100);
+
+        assertThat(node.isReady()).isTrue();
+        assertThat(node.isVerified()).isFalse();
+        node.disk().files().setRoom(Long.MAX_VALUE);
+        packing.demandHistoryWith(node);
+    }
+
     @ParameterizedTest
     @EnumSource
     void allHoldersLosePowerAtOneStepOfRepairingAPrunedVolume(SimFiles.Step step) {

@@ -1,0 +1,214 @@
+package granary.testbed.scenario.volumes;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import granary.protocol.chain.BlockHeader;
+import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.Pruning;
+import granary.protocol.port.ImmutableFiles.Name;
+import granary.protocol.port.Writes;
+import granary.storage.pack.Packs;
+import granary.storage.store.StorageTable;
+import granary.testbed.sim.NetworkSize;
+import granary.testbed.sim.Observer;
+import granary.testbed.sim.SimDisk;
+import granary.testbed.sim.SimFiles;
+import granary.testbed.sim.SimNode;
+import granary.testbed.sim.SimRecovery;
+import granary.testbed.sim.SimWorld;
+import granary.testbed.sim.TestGenesis;
+import granary.testbed.sim.ledger.Simulation;
+import java.util.HashSet;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * A recovery gives up volumes that the holders have packed (B3240, B3241). Two runs of one seed share a past. One goes on, and gives its holders'
+ * disks to the other, whose executors have stopped. So the checkers see no saved transfer lost, and can all stay on.
+ */
+class GivenUpPacksTest {
+    @ParameterizedTest(name = "pruning: {0}, later epoch: {1}, databases set aside: {2}")
+    @CsvSource({
+        "false, false, 0",
+        "false, true, 1",
+        "false, false, 4",
+        "true, true, 0",
+        "true, false, 1",
+        "true, false, 4"
+    })
+    void allHistoryOutlivesTheRecovery(boolean prunes, boolean inLaterEpoch, int setAside) {
+        var outage = new Outage(prunes, inLaterEpoch);
+        outage.holders().stream()
+                .limit(setAside)
+                .forEach(holder -> holder.replaceDisk(holder.disk().copy().onlyFiles()));
+
+        outage.recover();
+        outage.ledger.start();
+
+        outage.demandAllHistory();
+    }
+
+    /** Empty blocks are sealed meanwhile, so the holders jump over the base's volume, and have its pieces only in the old packs. */
+    @ParameterizedTest(name = "pruning: {0}")
+    @ValueSource(booleans = {false, true})
+    void holdersThatComeLateLosePowerBetweenTwoFilesOfTheBasesVolume(boolean prunes) {
+        var outage = new Outage(prunes, false);
+        outage.recover();
+        outage.world.runFor(40_000);
+        var replacedFirst = new Name(prunes ? Packs.MANIFESTS : Packs.PROOFS, outage.baseVolume);
+        var interrupted = new HashSet<SimNode>();
+        outage.world.observe(new Observer() {
+            @Override
+            public void fileChanged(SimNode holder, Name file) {
+                if (file.equals(replacedFirst) && interrupted.add(holder)) {
+                    holder.disk().files().crashAt(SimFiles.Step.AFTER_RENAME);
+                }
+            }
+        });
+
+        outage.ledger.start();
+        outage.world.runUntil(() -> interrupted.size() > outage.world.genesis().piecesNeeded());
+        outage.world.runFor(5000);
+        outage.ledger.start();
+        outage.world.runUntil(() -> interrupted.size() == outage.holders().size());
+        outage.ledger.start();
+
+        outage.demandAllHistory();
+    }
+
+    /** After a fork, a holder follows the chain from block 0, and has no sealed block for the recovery to rule out. */
+    @ParameterizedTest(name = "back at block 0: {0}")
+    @ValueSource(booleans = {false, true})
+    void nothingCountsAsPrunedAboveTheBase(boolean wentBack) {
+        var outage = new Outage(true, false);
+        if (wentBack) {
+            var writes = new Writes().delete(StorageTable.SEALED.first()).delete(StorageTable.FOLLOWED.first());
+            outage.holders().forEach(holder -> holder.disk().tamper(writes));
+        }
+        outage.recover();
+        outage.ledger.start();
+
+        outage.world.runFor(3000);
+
+        assertThat(outage.holders())
+                .allSatisfy(holder ->
+                        assertThat(holder.monitor().metric("volumes_pruned")).isLessThanOrEqualTo(outage.baseVolume));
+        outage.demandAllHistory();
+    }
+
+    /** No handover says that anything was given up. */
+    @Test
+    void orderersAndExecutorsGoBackToSnapshotsAndSealASecondBranch() {
+        var outage = new Outage(false, false);
+
+        outage.ledger.start();
+        outage.world.runFor(15_000);
+        outage.packing.payFor(1000);
+
+        outage.demandAllHistory();
+    }
+
+    /** The database knows the new chain, and has no reason to doubt its files. */
+    @Test
+    void packsOfTheOldBranchThatAreRestoredBesideANewerDatabaseAreReplaced() {
+        var outage = new Outage(false, false);
+        SimNode node = outage.holders().getLast();
+        SimDisk.Copy backup = node.disk().copy();
+        outage.recover();
+        outage.ledger.start();
+        outage.payPastTheOldBranch();
+        outage.packing.awaitSwept();
+
+        node.rollBack(new SimDisk.Copy(node.disk().copy().entries(), backup.files()));
+
+        outage.demandAllHistory();
+    }
+
+    /** Every node is down. The holders have packed, swept and perhaps pruned beyond the executors' last block. */
+    private static final class Outage {
+        final PackingLedger packing;
+        final Simulation ledger;
+        final SimWorld world;
+        final long baseVolume;
+        final long oldVolumes;
+
+        Outage(boolean prunes, boolean inLaterEpoch) {
+            packing = past(prunes, inLaterEpoch);
+            ledger = packing.ledger;
+            world = packing.world;
+            baseVolume = packing.closedVolumes();
+            world.nodes().forEach(SimNode::crash);
+
+            PackingLedger lost = past(prunes, inLaterEpoch);
+            lost.payFor(2000);
+            lost.awaitSwept();
+            if (prunes) {
+                var proofs = new Name(Packs.PROOFS, baseVolume + 1);
+                lost.world.pollUntil(
+                        () -> "pruned proofs",
+                        () -> lost.ledger.storage().stream()
+                                .noneMatch(holder ->
+                                        holder.disk().files().durable().containsKey(proofs)));
+            }
+            oldVolumes = lost.closedVolumes();
+
+            world.runFor(lost.world.elapsedMillis() - world.elapsedMillis());
+            for (SimNode holder : lost.ledger.storage()) {
+                holder.disk().writeBack();
+                world.node(holder.id()).replaceDisk(holder.disk().copy());
+            }
+        }
+
+        /** It ends early in a volume that already has a saved transfer. */
+        private static PackingLedger past(boolean prunes, boolean inLaterEpoch) {
+            var packing = new PackingLedger(
+                    1, new TestGenesis(NetworkSize.SMALL).with(prunes ? Pruning.withFirst(2, 0) : Pruning.NONE));
+            Simulation ledger = packing.ledger;
+            ledger.checkers().chain().allowRecoveries();
+            packing.world.allowWaitsOf(120_000);
+            packing.payFor(1500);
+            if (inLaterEpoch) {
+                ledger.replacing(List.of(NodeId.ordering(0))).enact();
+                ledger.awaitReady();
+            }
+            packing.payFor(1500);
+            while (ledger.save(ledger.transfer(0, 1, 1)).height() % PackingLedger.VOLUME_BLOCKS != 2) {
+                packing.world.runFor(packing.world.random().nextInt(200));
+            }
+            ledger.execution().forEach(executor -> executor.disk().writeBack());
+            return packing;
+        }
+
+        List<SimNode> holders() {
+            return ledger.storage();
+        }
+
+        void recover() {
+            ledger.ordering().forEach(SimNode::wipe);
+            ledger.execution().forEach(SimNode::start);
+            BlockHeader opening = new SimRecovery(world, 1).carryOut(true).header();
+            assertThat(world.genesis().volumes().of(opening.height())).isEqualTo(baseVolume);
+        }
+
+        void payPastTheOldBranch() {
+            ledger.awaitReady();
+            while (packing.closedVolumes() <= oldVolumes) {
+                packing.payFor(500);
+            }
+        }
+
+        /** The holders' synced bytes must give the whole chain, and executors with empty disks must be able to replay it. */
+        void demandAllHistory() {
+            payPastTheOldBranch();
+            packing.awaitSwept();
+            holders().forEach(packing::demandHistoryWith);
+            long balance = ledger.balance(1);
+            ledger.execution().forEach(SimNode::wipe);
+            ledger.awaitReady();
+            assertThat(ledger.balance(1)).isEqualTo(balance);
+        }
+    }
+}
