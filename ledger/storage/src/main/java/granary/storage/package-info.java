@@ -60,10 +60,11 @@
  * <ol>
  *   <li>A piece is durable before its signature leaves.
  *   <li>A piece is deleted only when the chain, followed without gaps up to a sealed block, has passed its expiry without
- *       naming it; or when every block that could name it is in a pack that has been synced and read back.
+ *       naming it; or when every block that could name it is in a pack that has been synced, read back and
+ *       linked to that chain.
  *   <li>For each batch ordered up to the last block followed, the database or a pack has either its piece, or the 20 pieces that
  *       prove it wrongly coded, or a note to repair it or its volume. Each write keeps this true, so any crash does.
- *   <li>Packs and manifests are never deleted. A proof file is, once the charter prunes, 40 holders have read its volume back, and
+ *   <li>Packs and manifests are never deleted, only replaced. A proof file is deleted once the charter prunes, 40 holders have read its volume back, and
  *       this node is verified and has that volume's manifests.
  *   <li>A node signs nothing until it has reached the tip in this incarnation. It is not ready while it owes a
  *       piece that it signed for, or lacks a closed volume. It is not verified until it has also read all its data.

@@ -7,6 +7,7 @@
  * takes each piece from the database, or from the sound parts of the old files, or else from a {@code PieceSource}.
  *
  * <p>The {@code VolumeCatalogue} knows where each closed volume is, and the {@code VolumePacker} chooses the next one to build.
+ * Files that are already there count only once the {@code PackLinker} has linked them to the chain, but are served at once.
  * The {@code PackedPieceSweeper} then deletes from the database, and a {@code PackReader} serves from the files.
  *
  * <p>In a ledger that prunes, a volume has a third file, with its stripes' <b>manifests</b>. A {@code StripeRebuilder} then takes the

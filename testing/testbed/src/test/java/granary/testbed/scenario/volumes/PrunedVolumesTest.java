@@ -279,6 +279,7 @@ class PrunedVolumesTest {
     /** B3248. */
     @Test
     void aHolderThatStopsPackingIsNotVerifiedOnceTheOthersHavePruned() {
+        packing.payFor(1000);
         SimNode node = ledger.storage().getLast();
         node.disk().files().setRoom(0);
         long unpacked = packing.closedVolumes() + 1;
