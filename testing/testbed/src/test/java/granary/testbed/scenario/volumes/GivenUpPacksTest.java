@@ -3,8 +3,10 @@ package granary.testbed.scenario.volumes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import granary.protocol.chain.BlockHeader;
+import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Pruning;
+import granary.protocol.message.ChainMessage;
 import granary.protocol.port.ImmutableFiles.Name;
 import granary.protocol.port.Writes;
 import granary.storage.pack.Packs;
@@ -58,6 +60,11 @@ class GivenUpPacksTest {
         var outage = new Outage(prunes, false);
         outage.recover();
         outage.world.runFor(40_000);
+        outage.world
+                .links()
+                .drop(sent -> sent.to().isIn(Layer.STORAGE)
+                        && sent.carries(ChainMessage.Blocks.class)
+                        && sent.to().monitor().metric("chain_jumps") == 0);
         var replacedFirst = new Name(prunes ? Packs.MANIFESTS : Packs.PROOFS, outage.baseVolume);
         var interrupted = new HashSet<SimNode>();
         outage.world.observe(new Observer() {
@@ -71,7 +78,7 @@ class GivenUpPacksTest {
 
         outage.ledger.start();
         outage.world.runUntil(() -> interrupted.size() > outage.world.genesis().piecesNeeded());
-        outage.world.runFor(5000);
+        outage.world.runFor(10_000);
         outage.ledger.start();
         outage.world.runUntil(() -> interrupted.size() == outage.holders().size());
         outage.ledger.start();
