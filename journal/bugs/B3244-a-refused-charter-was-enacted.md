@@ -4,7 +4,7 @@
 
 **Cause.** `submit` reported the most frequent answer, although one node is enough for a charter to spread. Releases differed on that charter because the rule on observers' names asks the next version, which 0.4.0 lacks.
 
-**Fix.** `CharterStanding` calls a charter refused only if the submitter's own check of the fetched directory does. A lapse also needs most nodes to agree with the submitter's clock. If any node has taken the charter it is pending, and if none has, the command exits with 3.
+**Fix.** `CharterStanding` calls a charter refused only if the submitter's own check of the fetched directory does. A lapse also needs an honest node to agree with the submitter's clock. The charter is pending if [enough nodes](B3351-submit-believed-liars.md) say so, and otherwise the command exits with 3.
 `charter draft`, `read` and `sign` also refuse a member's observer until version 3 is active, and `--admit` leaves it out until then. See [B3245](B3245-a-pending-charter-stopped-going-back.md).
 
 **The option that lost.** The report suggested that nodes refuse that charter too. They would then differ from 0.5.0's nodes, which is this bug again, and a directory in which 0.5.0 had stored it would not open.

@@ -44,12 +44,14 @@ final class AmendmentPool {
     /** Each member's last submission for an epoch whose beginning this node has not heard of yet. */
     private final SortedMap<Integer, Early> early = new TreeMap<>();
 
+    private final Map<ClientId, Amend> unanswered = new LinkedHashMap<>();
+
     AmendmentPool(Host host) {
         this.host = host;
         rate = new SharedRate(host.clock(), CHECKS_PER_SECOND, CHECKS_PER_SECOND / 4);
     }
 
-    /** Answers the member, and returns the directory, with the amendment in it if that is now pending. */
+    /** Returns the directory, with the amendment in it if that is now pending. Only a refusal is answered at once. */
     Directory onAmend(ClientId member, Amend submitted, Directory directory) {
         if (!rate.allows(member)) {
             return directory;
@@ -114,8 +116,29 @@ final class AmendmentPool {
                 refusal = merged.refusalAsOvertaken(amendment.charter());
             }
         }
-        host.network().send(member, new AmendAnswer(submitted.request(), refusal.orElse(null)));
+        if (refusal.isPresent()) {
+            host.network().send(member, new AmendAnswer(submitted.request(), refusal.get()));
+        } else {
+            unanswered.keySet().removeIf(client -> !host.network().isConnected(client));
+            unanswered.put(member, submitted);
+        }
         return merged;
+    }
+
+    /** Tells each member whose amendment was taken what the synced directory says of it. Until then a crash would forget that amendment. */
+    void answerBy(Directory synced) {
+        for (var held : List.copyOf(unanswered.entrySet())) {
+            ClientId member = held.getKey();
+            Amend submitted = held.getValue();
+            Charter charter = submitted.amendment().charter();
+            Optional<AmendmentRefusal> refusal = synced.epoch().knows(charter.epoch())
+                    ? AmendmentRefusal.Reason.STALE.because("epoch " + charter.epoch() + " has begun")
+                    : synced.refusalAsOvertaken(charter);
+            if (refusal.isPresent() || synced.isPending(charter)) {
+                unanswered.remove(member);
+                host.network().send(member, new AmendAnswer(submitted.request(), refusal.orElse(null)));
+            }
+        }
     }
 
     /** Each charter whose deadline has not passed, with all its signatures. */

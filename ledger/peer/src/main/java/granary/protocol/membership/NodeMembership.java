@@ -185,6 +185,7 @@ public final class NodeMembership extends MembershipMachine {
     public void receive(Peer sender, Message message) {
         if (message instanceof Amend amend && sender instanceof ClientId member) {
             learn(amendments.onAmend(member, amend, newest()));
+            amendments.answerBy(directory());
         } else if (recoveries.admits(sender, message, identity.verifier())) {
             super.receive(sender, message);
         }
@@ -256,6 +257,7 @@ public final class NodeMembership extends MembershipMachine {
     @Override
     void onDirectory() {
         learn(amendments.catchUpWith(newest()));
+        amendments.answerBy(directory());
         // Directories drop a newcomer's address when its amendment is overtaken, and that amendment may still be
         // enacted.
         ownAddress.ifPresent(address -> learn(newest().with(address)));

@@ -207,7 +207,7 @@ public final class CharterCommand extends BaseCommand {
 
         /** The first nodes to be asked may have enacted it before the others were, so the directory is fetched again. */
         private static CharterStanding submit(AmendmentDraft draft, LedgerAccess ledger) {
-            List<Optional<AmendmentRefusal>> answers = draft.submitThrough(ledger.operator(), TIMEOUT);
+            Map<NodeId, Optional<AmendmentRefusal>> answers = draft.submitThrough(ledger.operator(), TIMEOUT);
             return CharterStanding.of(draft, DirectoryOptions.fetch(ledger), answers, System.currentTimeMillis());
         }
 
@@ -235,10 +235,11 @@ public final class CharterCommand extends BaseCommand {
                     throw new TradeException(
                             TradeException.Reason.UNANSWERED,
                             unconfirmed
-                                            .map(refusal -> "the nodes that answered call it "
+                                            .map(refusal -> "too few nodes took it, and some call it "
                                                     + SafeText.of(refusal.toString())
                                                     + ". This release finds no such fault, so it may yet be enacted")
-                                            .orElse("no node answered")
+                                            .orElse(
+                                                    "too few nodes have said that they took it, and it may yet be enacted")
                                     + ". It is safe to submit again");
             };
         }

@@ -24,9 +24,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 
 /**
@@ -169,18 +171,18 @@ public record AmendmentDraft(Verifier verifier, Amendment amendment, List<Signed
     }
 
     /** Submits it to every node, and returns the answers that came in time. An empty one means that it is pending at that node. */
-    public List<Optional<AmendmentRefusal>> submitThrough(OperatorClient operator, Duration timeout) {
-        var answers = new ConcurrentLinkedQueue<Optional<AmendmentRefusal>>();
+    public Map<NodeId, Optional<AmendmentRefusal>> submitThrough(OperatorClient operator, Duration timeout) {
+        var answers = new ConcurrentHashMap<NodeId, Optional<AmendmentRefusal>>();
         var asked = new ArrayList<CompletableFuture<Void>>();
         for (NodeId node : operator.directory().epoch().terms().seated()) {
             if (!asked.isEmpty()) {
                 LockSupport.parkNanos(BETWEEN_NODES.toNanos());
             }
             asked.add(operator.submit(node, amendment, addresses, timeout)
-                    .thenAccept(answers::add)
+                    .thenAccept(answer -> answers.put(node, answer))
                     .exceptionally(_ -> null));
         }
         asked.forEach(CompletableFuture::join);
-        return List.copyOf(answers);
+        return new TreeMap<>(answers);
     }
 }

@@ -1,17 +1,21 @@
 package granary.member.charter;
 
 import granary.protocol.charter.AmendmentRefusal;
+import granary.protocol.charter.AmendmentRefusal.Reason;
 import granary.protocol.charter.Charter;
 import granary.protocol.genesis.Epoch;
+import granary.protocol.genesis.NodeId;
 import granary.protocol.membership.Directory;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /**
  * What has become of a submitted charter. Nodes may lie or run another release, and one that has made a charter pending is enough for it
- * to spread. So their word never makes it refused: only the submitter's own check does.
+ * to spread. So their word never makes it refused: only the submitter's own check does. Any other word counts once more nodes of a layer have given it than may lie.
  */
 public sealed interface CharterStanding {
     record Enacted() implements CharterStanding {}
@@ -23,7 +27,7 @@ public sealed interface CharterStanding {
     /** It can never be enacted. */
     record Refused(AmendmentRefusal refusal) implements CharterStanding {}
 
-    /** No node has said that it took the charter, though one may have. The refusal is what most answered, if any did. */
+    /** Too few nodes have said that they took the charter, though one may have. The refusal is the commonest, if there was any. */
     record Unknown(Optional<AmendmentRefusal> unconfirmed) implements CharterStanding {}
 
     /** Returns the standing if the directory settles it. A deadline is not judged by this machine's clock alone. */
@@ -45,40 +49,31 @@ public sealed interface CharterStanding {
      * @param answers an empty one means that the charter is pending at that node
      */
     static CharterStanding of(
-            AmendmentDraft draft, Directory known, List<Optional<AmendmentRefusal>> answers, long nowMillis) {
-        return byDirectory(draft, known, nowMillis).orElseGet(() -> {
-            Optional<AmendmentRefusal> ofMost = mostFrequent(answers);
-            Optional<AmendmentRefusal> lapse = draft.refusalIn(known, nowMillis);
-            if (lapse.isPresent() && ofMost.isPresent() && !isLack(ofMost.get())) {
-                return new Refused(lapse.get());
-            }
-            if (known.isPending(draft.charter())) {
-                return new Pending();
-            }
-            List<Optional<AmendmentRefusal>> taken = answers.stream()
-                    .filter(answer -> answer.stream().allMatch(CharterStanding::isLack))
-                    .toList();
-            return taken.isEmpty()
-                    ? new Unknown(ofMost)
-                    : mostFrequent(taken)
-                            .<CharterStanding>map(NeedsSignatures::new)
-                            .orElseGet(Pending::new);
-        });
+            AmendmentDraft draft, Directory known, Map<NodeId, Optional<AmendmentRefusal>> answers, long nowMillis) {
+        Predicate<Optional<Reason>> isVouched = reason -> known.epoch().terms().committees().stream()
+                .anyMatch(layer -> layer.nodes().stream()
+                                .filter(answers::containsKey)
+                                .map(answers::get)
+                                .filter(answer ->
+                                        answer.map(AmendmentRefusal::reason).equals(reason))
+                                .count()
+                        > layer.faults());
+        List<AmendmentRefusal> refusals =
+                answers.values().stream().flatMap(Optional::stream).toList();
+        return byDirectory(draft, known, nowMillis)
+                .or(() -> isVouched.test(Optional.empty()) ? Optional.of(new Pending()) : Optional.empty())
+                .or(() -> draft.refusalIn(known, nowMillis)
+                        .filter(_ -> isVouched.test(Optional.of(Reason.STALE)))
+                        .map(Refused::new))
+                .or(() -> mostFrequent(refusals, Reason.TOO_FEW_SIGNATURES::equals)
+                        .filter(lack -> isVouched.test(Optional.of(lack.reason())))
+                        .map(NeedsSignatures::new))
+                .orElseGet(() -> new Unknown(mostFrequent(refusals, reason -> reason != Reason.TOO_FEW_SIGNATURES)));
     }
 
-    private static boolean isLack(AmendmentRefusal refusal) {
-        return refusal.reason() == AmendmentRefusal.Reason.TOO_FEW_SIGNATURES;
-    }
-
-    /** Returns the most frequent reason, in its most frequent words. Honest nodes' words may differ. */
-    private static Optional<AmendmentRefusal> mostFrequent(List<Optional<AmendmentRefusal>> answers) {
-        var reasons = answers.stream()
-                .map(answer -> answer.map(AmendmentRefusal::reason))
-                .toList();
-        return answers.stream()
-                .max(Comparator.<Optional<AmendmentRefusal>>comparingInt(
-                                answer -> Collections.frequency(reasons, answer.map(AmendmentRefusal::reason)))
-                        .thenComparingInt(answer -> Collections.frequency(answers, answer)))
-                .flatMap(answer -> answer);
+    private static Optional<AmendmentRefusal> mostFrequent(List<AmendmentRefusal> refusals, Predicate<Reason> wanted) {
+        return refusals.stream()
+                .filter(refusal -> wanted.test(refusal.reason()))
+                .max(Comparator.comparingInt(refusal -> Collections.frequency(refusals, refusal)));
     }
 }

@@ -42,10 +42,20 @@ class CharterAmongReleasesTest {
     }
 
     @Test
-    void aCharterThatAnyNodeHasTakenIsPendingHoweverManyRefuseIt() {
-        assertThat(standing(empty, List.of(TAKEN, TAKEN, TAKEN, PENDING))).isEqualTo(new CharterStanding.Pending());
-        assertThat(standing(empty.with(activation.amendment()), List.of(TAKEN, TAKEN)))
+    void aCharterThatAnHonestNodeHasTakenIsPendingHoweverManyRefuseIt() {
+        assertThat(standing(empty, List.of(PENDING, PENDING, TAKEN, TAKEN, TAKEN, TAKEN)))
                 .isEqualTo(new CharterStanding.Pending());
+    }
+
+    /** B3351. Only the liars have answered in time. */
+    @Test
+    void theWordOfAsManyNodesAsMayLieSettlesNothing() {
+        for (Optional<AmendmentRefusal> lie : List.of(PENDING, TAKEN, Reason.TOO_FEW_SIGNATURES.because("1"))) {
+            var answers = Map.of(NodeId.ordering(0), lie, NodeId.storage(0), lie, NodeId.execution(0), lie);
+
+            assertThat(CharterStanding.of(activation, empty.with(activation.amendment()), answers, NOW_MILLIS))
+                    .isInstanceOf(CharterStanding.Unknown.class);
+        }
     }
 
     @Test
@@ -57,9 +67,9 @@ class CharterAmongReleasesTest {
     void aLapseCountsOnlyIfTheNodesAgreeWithTheSubmittersClock() {
         Optional<AmendmentRefusal> lapsed = Reason.STALE.because("its deadline has passed");
 
-        assertThat(CharterStanding.of(activation, empty, List.of(PENDING), DEADLINE_MILLIS + 1))
+        assertThat(CharterStanding.of(activation, empty, byNode(List.of(PENDING, PENDING)), DEADLINE_MILLIS + 1))
                 .isEqualTo(new CharterStanding.Pending());
-        assertThat(CharterStanding.of(activation, empty, List.of(lapsed, lapsed, PENDING), DEADLINE_MILLIS + 1))
+        assertThat(CharterStanding.of(activation, empty, byNode(List.of(lapsed, lapsed, PENDING)), DEADLINE_MILLIS + 1))
                 .isEqualTo(new CharterStanding.Refused(lapsed.orElseThrow()));
     }
 
@@ -79,14 +89,7 @@ class CharterAmongReleasesTest {
 
         assertThat(standing(
                         empty,
-                        List.of(
-                                lie,
-                                lie,
-                                PENDING,
-                                PENDING,
-                                tooFew.because("1"),
-                                tooFew.because("2"),
-                                tooFew.because("3"))))
+                        List.of(lie, lie, PENDING, tooFew.because("1"), tooFew.because("2"), tooFew.because("3"))))
                 .isInstanceOf(CharterStanding.NeedsSignatures.class);
     }
 
@@ -109,7 +112,14 @@ class CharterAmongReleasesTest {
     }
 
     private CharterStanding standing(Directory known, List<Optional<AmendmentRefusal>> answers) {
-        return CharterStanding.of(activation, known, answers, NOW_MILLIS);
+        return CharterStanding.of(activation, known, byNode(answers), NOW_MILLIS);
+    }
+
+    /** The orderers answer first, and then the storage nodes. */
+    private Map<NodeId, Optional<AmendmentRefusal>> byNode(List<Optional<AmendmentRefusal>> answers) {
+        var byNode = new TreeMap<NodeId, Optional<AmendmentRefusal>>();
+        answers.forEach(answer -> byNode.put(genesis.terms().seated().get(byNode.size()), answer));
+        return byNode;
     }
 
     private AmendmentDraft draft(String observer, long deadlineMillis) {
