@@ -27,10 +27,13 @@ import static org.assertj.core.api.Assertions.tuple;
 import granary.protocol.batch.BatchBytes;
 import granary.protocol.codec.Bytes;
 import granary.protocol.codec.MalformedException;
+import granary.protocol.genesis.ProtocolVersions;
+import granary.protocol.genesis.RecordLimits;
 import granary.protocol.register.Hold;
 import granary.protocol.state.Entry;
 import granary.protocol.state.Outcome;
 import granary.protocol.state.RefusedStep;
+import granary.protocol.transaction.AccountStatus;
 import granary.protocol.transaction.Consent;
 import granary.protocol.transaction.HoldId;
 import granary.protocol.transaction.IssuerPowers;
@@ -49,12 +52,22 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Account 4 is the house, and accounts 0 to 3 trade. In cash, 7 is the house, 9 owes and 11 is owed. */
+@ParameterizedClass
+@ValueSource(ints = {ProtocolVersions.THIRD, ProtocolVersions.FOURTH})
 class ClearingRulesTest {
     private static final long HOUSE = Market.EMPTY_ACCOUNT;
 
-    private final Market market = new Market();
+    private final Market market;
+    private final int version;
+
+    ClearingRulesTest(int version) {
+        this.version = version;
+        market = new Market(RecordLimits.STANDARD, version);
+    }
 
     @Test
     void debtsArePaidFromHoldsWhichEndAndGiveBackTheRest() {
@@ -125,27 +138,90 @@ class ClearingRulesTest {
     }
 
     @Test
-    void aCreditorMustBeAbleToTakeATransferOfTheSameAsset() {
+    void aPositionNeedsAnAccountOfTheSameAsset() {
         openCash();
         NetPosition debt = with(0, -200, cover(0, 300));
-        market.by(BANK).settle(freeze(1));
-        assertRefused(ACCOUNT_FROZEN, 0, 1, clear(debt, gets(1, 200)));
         assertRefused(WRONG_ASSET, 0, 11, clear(debt, gets(11, 200)));
         assertRefused(UNKNOWN_ACCOUNT, 0, NO_ACCOUNT, clear(debt, gets(NO_ACCOUNT, 200)));
-        assertRefused(OVERFLOW, 0, FULL_ACCOUNT, clear(debt, gets(FULL_ACCOUNT, 100), gets(FULL_ACCOUNT, 100)));
         assertRefused(BAD_AMOUNT, 0, 3, clear(debt, gets(2, 200), gets(3, 0)));
     }
 
     @Test
     void aClearingIsNoWayRoundAnIssuer() {
         var inCash = new Clear(7, List.of(with(9, -10, openCash()), gets(11, 10)));
-        for (long account : List.of(7L, 9L, 11L)) {
+        for (long account : List.of(7L, 9L)) {
             market.by(1).settle(new Operation.SetIssuerFreeze(CASH, account, true));
             assertRefused(FROZEN_BY_ISSUER, 0, account, inCash);
             market.by(1).settle(new Operation.SetIssuerFreeze(CASH, account, false));
         }
-        market.by(1).settle(new Operation.SetAccountConsent(CASH, 11, Consent.WITHDRAWN));
-        assertRefused(NO_CONSENT, 0, 11, inCash);
+    }
+
+    /** B3206. */
+    @Test
+    void aCreditorThatCannotBePaidStopsNobodyFromVersion4On() {
+        openCash();
+        market.by(1).settle(new Operation.Issue(CASH, 9, 100));
+        market.by(BANK).settle(freeze(11));
+        assertStopsOnlyVersion3(ACCOUNT_FROZEN);
+        market.by(BANK).settle(new Operation.SetStatus(11, AccountStatus.OPEN));
+        market.by(1).settle(new Operation.SetIssuerFreeze(CASH, 11, true));
+        assertStopsOnlyVersion3(FROZEN_BY_ISSUER);
+        market.by(1)
+                .settle(
+                        new Operation.SetIssuerFreeze(CASH, 11, false),
+                        new Operation.SetAccountConsent(CASH, 11, Consent.WITHDRAWN));
+        assertStopsOnlyVersion3(NO_CONSENT);
+        market.by(BANK).settle(new Operation.SetStatus(11, AccountStatus.CLOSED));
+        assertStopsOnlyVersion3(Outcome.ACCOUNT_CLOSED);
+    }
+
+    /** B3206. */
+    @Test
+    void aFullCreditorGetsItsHoldBackAndTheHouseKeepsTheRest() {
+        Clear clear = clear(
+                with(0, -200, cover(0, 300)), gets(FULL_ACCOUNT, 100), with(FULL_ACCOUNT, 100, cover(FULL_ACCOUNT, 7)));
+        if (version == ProtocolVersions.THIRD) {
+            assertRefused(OVERFLOW, 0, FULL_ACCOUNT, clear);
+            return;
+        }
+        // A later step is not blamed on the creditor that was passed over.
+        assertRefused(INSUFFICIENT_FUNDS, 1, HOUSE, clear, new Transfer(HOUSE, 0, 101));
+
+        market.by(HOUSE).settle(clear);
+
+        assertThat(market.entries())
+                .extracting(Entry::account, Entry::counterparty, Entry::amount, Entry::heldAmount)
+                .containsExactly(
+                        tuple(0L, HOUSE, 100L, -300L),
+                        tuple(FULL_ACCOUNT, HOUSE, 100L, 0L),
+                        tuple(FULL_ACCOUNT, HOUSE, 7L, -7L),
+                        tuple(HOUSE, FULL_ACCOUNT, 100L, 0L));
+    }
+
+    @Test
+    void noHouseKeepsMoreThanAnAccountCanHold() {
+        HoldId hold = market.by(0).place(new PlaceHold(0, FULL_ACCOUNT, 100, FULL_ACCOUNT, FULL_ACCOUNT, 0));
+        market.by(0).settle(new Transfer(0, FULL_ACCOUNT, 1));
+        market.by(BANK).settle(freeze(1));
+
+        assertThat(market.by(FULL_ACCOUNT).run(new Clear(FULL_ACCOUNT, List.of(with(0, -100, hold), gets(1, 100)))))
+                .isEqualTo(version == ProtocolVersions.THIRD ? ACCOUNT_FROZEN : OVERFLOW);
+    }
+
+    /** Account 11 cannot be paid, and account 1, in another asset, can. */
+    private void assertStopsOnlyVersion3(Outcome refusal) {
+        HoldId cash = market.by(9).place(new PlaceHold(9, 7, 10, 7, 7, PlaceHold.NEVER));
+        Operation[] day = {
+            new Clear(7, List.of(with(9, -10, cash), gets(11, 10))), clear(with(0, -1, cover(0, 1)), gets(1, 1))
+        };
+        if (version == ProtocolVersions.THIRD) {
+            assertRefused(refusal, 0, 11, day);
+            return;
+        }
+        market.by(HOUSE, 7).settle(day);
+        assertThat(market.entries())
+                .extracting(Entry::account, Entry::counterparty, entry -> entry.amount() + entry.heldAmount())
+                .containsExactly(tuple(9L, 7L, -10L), tuple(7L, 11L, 10L), tuple(0L, HOUSE, -1L), tuple(1L, HOUSE, 1L));
     }
 
     @Test

@@ -16,6 +16,7 @@ import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.Member;
+import granary.protocol.genesis.ProtocolVersions;
 import granary.protocol.genesis.RecordLimits;
 import granary.protocol.genesis.Seat;
 import granary.protocol.genesis.Timing;
@@ -67,6 +68,10 @@ public final class Fixture {
     }
 
     Fixture(List<Long> balances, int members, RecordLimits limits) {
+        this(balances, members, limits, ProtocolVersions.newest());
+    }
+
+    Fixture(List<Long> balances, int members, RecordLimits limits, int version) {
         var unit = new DefineAsset(UNIT, new Goods.Currency("Unit", 0), balances.size() > members ? members : 0);
         opening = OpeningAccounts.of(
                 List.of(unit),
@@ -81,15 +86,16 @@ public final class Fixture {
                                 .toList()))
                 .toList();
         genesis = new Genesis(
-                "test",
-                START_MILLIS,
-                TIMING,
-                Capacity.standard(members, 4).withLimits(limits),
-                IntStream.range(0, members)
-                        .mapToObj(member -> new Member("member " + member, keyOf(-1 - member)))
-                        .toList(),
-                committees,
-                opening.pin());
+                        "test",
+                        START_MILLIS,
+                        TIMING,
+                        Capacity.standard(members, 4).withLimits(limits),
+                        IntStream.range(0, members)
+                                .mapToObj(member -> new Member("member " + member, keyOf(-1 - member)))
+                                .toList(),
+                        committees,
+                        opening.pin())
+                .atVersion(version);
     }
 
     static PublicKey keyOf(long account) {

@@ -2,6 +2,7 @@ package granary.execution.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import granary.protocol.genesis.ProtocolVersions;
 import granary.protocol.genesis.RecordLimits;
 import granary.protocol.register.Account;
 import granary.protocol.register.Hold;
@@ -55,7 +56,11 @@ public final class Market {
 
     /** Each member starts with three accounts. */
     Market(RecordLimits limits) {
-        fixture = new Fixture(List.of(1000L, 1000L, 1000L, 1000L, 0L, Long.MAX_VALUE - 100), 2, limits);
+        this(limits, ProtocolVersions.newest());
+    }
+
+    Market(RecordLimits limits, int version) {
+        fixture = new Fixture(List.of(1000L, 1000L, 1000L, 1000L, 0L, Long.MAX_VALUE - 100), 2, limits, version);
         auditor = new Auditor(fixture);
         ledger = fixture.open(1);
         last = runBlock(Fixture.START_MILLIS + 1, List.of());

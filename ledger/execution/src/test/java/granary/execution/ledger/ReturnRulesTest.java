@@ -7,10 +7,19 @@ import granary.protocol.chain.BlockHeader;
 import granary.protocol.codec.Bytes;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.crypto.CommitteeSignatures;
+import granary.protocol.crypto.Hash;
+import granary.protocol.crypto.MerkleTree;
 import granary.protocol.crypto.Signature;
 import granary.protocol.genesis.RecordLimits;
 import granary.protocol.register.ReturnedPayment;
+import granary.protocol.state.Attestation;
+import granary.protocol.state.BlockRecord;
+import granary.protocol.state.Entry;
 import granary.protocol.state.Outcome;
+import granary.protocol.state.PaymentProof;
+import granary.protocol.state.ProvenBlock;
+import granary.protocol.state.ProvenEntry;
+import granary.protocol.state.StateSummary;
 import granary.protocol.transaction.Operation;
 import granary.protocol.transaction.Origins;
 import granary.protocol.transaction.PaymentEvidence;
@@ -18,6 +27,8 @@ import granary.protocol.transaction.PaymentId;
 import granary.protocol.transaction.References;
 import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionBody;
+import granary.protocol.transaction.TransactionId;
+import granary.protocol.transaction.TransactionKey;
 import granary.testbed.sim.check.ReferenceExecution;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -29,6 +40,8 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ReturnRulesTest {
     /** Each member remembers 20 returned payments, and each account 2. Even accounts are member 0's. */
@@ -152,6 +165,32 @@ class ReturnRulesTest {
                 .hasSize(References.MAX_BYTES);
         assertThatThrownBy(() -> body.withReference("é".repeat(41))).isInstanceOf(MalformedException.class);
         assertThat(body.version()).isEqualTo(3);
+    }
+
+    /** B3320. Only a quorum of lying executors can prove such a payment. */
+    @ParameterizedTest
+    @CsvSource({"-9223372036854775808, 255", "-1, 0", "1, 32"})
+    void aPaymentThatNoOperationCouldHaveMadeIsUnproven(long origin, int step) {
+        pay(1, 0, 100);
+        TransactionId id = fixture.idAt(nowMillis);
+
+        assertThat(run(forged(new PaymentId(origin, id, step)))).isEqualTo(Outcome.UNPROVEN_PAYMENT);
+        assertThat(run(forged(new PaymentId(Long.MAX_VALUE, id, 31)))).isEqualTo(Outcome.SETTLED);
+        assertThat(Fixture.entriesOf(blocks.getLast()))
+                .allMatch(entry -> entry.returned().isPresent());
+    }
+
+    private Operation.Return forged(PaymentId name) {
+        var key = new TransactionKey(name.origin(), name.id(), Hash.ZERO);
+        var entry = new Entry(Hash.ZERO, 0, 0, 0, 1, 0, 0, key, name.step(), Entry.Kind.TRANSFER, 1, 5, 0, 5, 0, "");
+        var entries = new MerkleTree(List.of(entry.hash()));
+        var block = new BlockRecord(1, Hash.ZERO, 0, 1, Hash.ZERO, 1, entries.root());
+        var history = new MerkleTree(List.of(block.leaf()));
+        var state = new StateSummary(1, Hash.ZERO, history.root());
+        var proof = new PaymentProof(
+                new ProvenEntry(entry, 0, entries.path(0)), new ProvenBlock(block, history.path(0)), state);
+        var attestation = new Attestation(1, Hash.ZERO, 0, state.root(), Hash.ZERO);
+        return new Operation.Return(0, 1, 1, name, 0, proof.attestedBy(attestation, signers(0, 1), fixture.genesis));
     }
 
     /** Returns the height. The payee's entry is that block's second. */

@@ -8,6 +8,7 @@ import granary.execution.ledger.register.Register;
 import granary.execution.ledger.rules.RecordEdits;
 import granary.protocol.chain.BlockHeader;
 import granary.protocol.crypto.Hash;
+import granary.protocol.genesis.ProtocolVersions;
 import granary.protocol.genesis.RecordLimits;
 import granary.protocol.port.Parallel;
 import granary.protocol.register.Account;
@@ -49,7 +50,11 @@ class TradePropertiesTest {
     /** The attestation covers each refusal's step and account too. */
     @Property(tries = 40)
     void theSecondModelAgrees(@ForAll long seed) {
-        var market = new Market();
+        compareWithTheModel(new Market(RecordLimits.STANDARD, ProtocolVersions.THIRD), seed);
+        compareWithTheModel(new Market(), seed);
+    }
+
+    private void compareWithTheModel(Market market, long seed) {
         var model = new ReferenceExecution(market.fixture.genesis, market.fixture.opening);
         model.run(market.ledger().head().header(), List.of());
         trade(market, seed, (header, transactions) -> {

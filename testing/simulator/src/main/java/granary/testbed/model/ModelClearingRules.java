@@ -12,7 +12,7 @@ import java.math.BigInteger;
 import java.util.List;
 
 /** Settling net positions from the holds that the house governs. */
-record ModelClearingRules(ModelTransaction attempt, ModelSigners consent, ModelHoldRules holds) {
+record ModelClearingRules(int version, ModelTransaction attempt, ModelSigners consent, ModelHoldRules holds) {
     void clear(Operation.Clear clear) throws ModelRefusal {
         BigInteger sum = BigInteger.ZERO;
         for (NetPosition position : clear.positions()) {
@@ -39,10 +39,22 @@ record ModelClearingRules(ModelTransaction attempt, ModelSigners consent, ModelH
         ModelRefusal.unless(account.asset().equals(house.asset()), Outcome.WRONG_ASSET);
         long setAside = position.hold().isPresent() ? end(position.hold().get(), position, house.number()) : 0;
         if (amount > 0) {
-            ModelRefusal.unlessOpen(account);
-            ModelIssuerRules.checkThawed(account);
-            new ModelIssuerRules(attempt, consent).checkConsent(account);
-            ModelMoneyRules.checkRoom(account, amount);
+            try {
+                ModelRefusal.unlessOpen(account);
+                ModelIssuerRules.checkThawed(account);
+                new ModelIssuerRules(attempt, consent).checkConsent(account);
+                ModelMoneyRules.checkRoom(account, amount);
+            } catch (ModelRefusal unpayable) {
+                if (version < 4) {
+                    throw unpayable;
+                }
+                ModelMoneyRules.checkRoom(attempt.account(house.number()), amount);
+                if (position.hold().isPresent()) {
+                    attempt.enter(account, Entry.Kind.CLEARING, house.number(), setAside, -setAside);
+                }
+                attempt.enter(attempt.account(house.number()), Entry.Kind.CLEARING, account.number(), amount, 0);
+                return;
+            }
         } else if (amount < 0) {
             ModelIssuerRules.checkThawed(account);
             ModelRefusal.unless(amount >= -setAside, Outcome.INSUFFICIENT_FUNDS);

@@ -182,7 +182,8 @@ public final class ModelRules {
             case Operation.PlaceHold terms -> holds.place(terms);
             case Operation.PostHold post -> holds.post(post);
             case Operation.ReleaseHold release -> holds.release(release);
-            case Operation.Clear clear -> new ModelClearingRules(attempt, consent, holds).clear(clear);
+            case Operation.Clear clear ->
+                new ModelClearingRules(charter.version(), attempt, consent, holds).clear(clear);
             case Operation.IssuerControl control ->
                 new ModelIssuerRules(attempt, consent).control(control, charter.members());
         }

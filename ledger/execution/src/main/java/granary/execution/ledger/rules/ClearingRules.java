@@ -1,5 +1,6 @@
 package granary.execution.ledger.rules;
 
+import granary.protocol.genesis.ProtocolVersions;
 import granary.protocol.register.Hold;
 import granary.protocol.register.RecordKey;
 import granary.protocol.state.Entry;
@@ -70,11 +71,38 @@ final class ClearingRules {
             cover = hold.remaining();
             HoldRules.end(hold, amount < 0 ? Hold.State.POSTED : Hold.State.RELEASED, context);
         }
+        if (amount > 0
+                && context.epoch().version() >= ProtocolVersions.FOURTH
+                && !canBePaid(account, amount, context)) {
+            return payHouseInstead(account, amount, cover, house, context);
+        }
         Outcome outcome = amount > 0 ? validateCredit(account, amount, context) : validateDebt(account, amount, cover);
         if (outcome == Outcome.SETTLED) {
             context.post(account, Entry.Kind.CLEARING, house.number(), cover + amount, -cover);
         }
         return outcome;
+    }
+
+    /**
+     * In a trade every debtor is a creditor in the other asset, so a refusal here would let it withdraw. The house could
+     * have posted the holds to itself, so it needs no consent either.
+     */
+    private static Outcome payHouseInstead(
+            WorkingAccount creditor, long amount, long cover, WorkingAccount house, TransactionContext context) {
+        if (!TransferRules.canReceive(house, amount)) {
+            return Outcome.OVERFLOW;
+        }
+        if (cover > 0) {
+            context.post(creditor, Entry.Kind.CLEARING, house.number(), cover, -cover);
+        }
+        context.post(house, Entry.Kind.CLEARING, creditor.number(), amount, 0);
+        return Outcome.SETTLED;
+    }
+
+    private static boolean canBePaid(WorkingAccount creditor, long amount, TransactionContext context) {
+        return creditor.terms().isUnhindered()
+                && !IssuerRules.isWithdrawnFromMember(creditor, context)
+                && TransferRules.canReceive(creditor, amount);
     }
 
     private static Outcome validateCredit(WorkingAccount creditor, long amount, TransactionContext context) {

@@ -1,6 +1,7 @@
 package granary.execution.ledger.rules;
 
 import granary.protocol.codec.Bytes;
+import granary.protocol.genesis.ProtocolVersions;
 import granary.protocol.register.RecordKey;
 import granary.protocol.register.ReturnedPayment;
 import granary.protocol.state.Entry;
@@ -9,6 +10,7 @@ import granary.protocol.state.PaymentProof;
 import granary.protocol.transaction.Operation;
 import granary.protocol.transaction.PaymentId;
 import granary.protocol.transaction.References;
+import granary.protocol.transaction.TransactionBody;
 import java.nio.charset.StandardCharsets;
 import java.util.Optional;
 
@@ -20,7 +22,8 @@ final class ReturnRules {
         long amount = back.amount();
         Optional<Entry> proven =
                 PaymentProof.entryIn(back.evidence(), context.epoch()).filter(entry -> isNamedBy(back, entry));
-        if (proven.isEmpty()) {
+        boolean checksName = context.epoch().version() >= ProtocolVersions.FOURTH;
+        if (proven.isEmpty() || (checksName && !isPossible(back.payment()))) {
             return Outcome.UNPROVEN_PAYMENT;
         }
         // Executors that lie could prove a payment to no account, and that must not stop the honest ones.
@@ -46,6 +49,11 @@ final class ReturnRules {
             context.post(context.account(back.to()), new Posting(cause, Entry.Kind.RETURN, back.from(), amount, 0));
         }
         return outcome;
+    }
+
+    /** Executors that lie could prove a payment of any name, and no reader could parse an entry that began with such a one. */
+    private static boolean isPossible(PaymentId payment) {
+        return payment.origin() >= 0 && payment.step() < TransactionBody.MAX_OPERATIONS;
     }
 
     private static boolean isNamedBy(Operation.Return back, Entry entry) {
