@@ -287,6 +287,44 @@ describe('the console', WITH_CHROMIUM, () => {
     }
   });
 
+  test('shows a debtor what it paid in a clearing, in every view', async () => {
+    const [house, debtor, creditor] = [440n, 441n, 442n];
+    const terms = { from: debtor, to: house, amount: 5000n, poster: house, releaser: house, expiresMillis: 0n };
+    const placing = await sign(
+      genesis,
+      { origin: debtor, operations: [{ type: 'place-hold', ...terms }] },
+      accountKey(debtor),
+    );
+    await settle(client, placing);
+    const positions = [
+      { account: debtor, amount: -3125n, hold: `${debtor}.${placing.key.id}.0` },
+      { account: creditor, amount: 3125n },
+    ];
+    const operations = [{ type: 'clear', house, positions }] as const;
+    await settle(client, await sign(genesis, { origin: house, operations }, accountKey(house)));
+
+    await visit(`members/${(await client.account(debtor, PATIENTLY)).value?.member}`);
+    await row('Paid in a clearing').getByText('−3,125').waitFor();
+    await visit(`accounts/${debtor}`);
+    await shows('Closing balance');
+    await row('Paid in a clearing').getByText('−3,125').waitFor();
+    await drop(await download('Receipt', row('Paid in a clearing')));
+    await shows('−3,125 UNIT@0');
+  });
+
+  test('shows the statement of a busy account in parts', async () => {
+    const operations = Array(32).fill({ type: 'transfer', from: 450n, to: 451n, amount: 1n });
+    const pay = async () => settle(client, await sign(genesis, { origin: 450n, operations }, accountKey(450n)));
+    for (let round = 0; round < 16; round++) await Promise.all(Array.from({ length: 50 }, pay));
+
+    await visit('accounts/450');
+    await shows('in the part of this period');
+    await page.getByRole('button', { name: 'Earlier part' }).click();
+    await row('Opening balance').getByText('1,000,000').waitFor();
+    await shows('in the part of this period');
+    assert.equal(await page.getByRole('button', { name: 'Earlier part' }).count(), 0);
+  });
+
   test('shows a killed node as down and a liar as caught, and blames nobody else', async () => {
     await visit('');
     process.kill((await statusOf('storage', 1)).pid, 'SIGKILL');

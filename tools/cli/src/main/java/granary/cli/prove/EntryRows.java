@@ -17,12 +17,13 @@ final class EntryRows {
             DateTimeFormatter.ofPattern("uuuu-MM-dd HH:mm:ss.SSS", Locale.ROOT).withZone(ZoneOffset.UTC);
 
     /** Rows come as they happen, so the columns cannot be fitted to them. */
-    private static final String ROW = "%8s  %-23s  %9s  %-8s  %9s  %16s  %18s  %-12s  %s%n";
+    private static final String ROW = "%8s  %-23s  %9s  %-8s  %9s  %16s  %18s  %16s  %-12s  %s%n";
 
     private EntryRows() {}
 
     static String feedHeading(String first) {
-        return ROW.formatted(first, "Time (UTC)", "Account", "Kind", "With", "Amount", "Balance", "Asset", "Reference");
+        return ROW.formatted(
+                first, "Time (UTC)", "Account", "Kind", "With", "Amount", "Balance", "Held", "Asset", "Reference");
     }
 
     static String feedRow(Object first, Entry entry, AssetId asset, int scale) {
@@ -32,8 +33,9 @@ final class EntryRows {
                 entry.account(),
                 entry.kind(),
                 counterparty(entry),
-                change(entry.amount(), scale),
+                amount(entry, scale),
                 Amounts.grouped(entry.balance(), scale),
+                Amounts.grouped(entry.held(), scale),
                 asset,
                 SafeText.of(entry.reference()));
     }
@@ -51,8 +53,17 @@ final class EntryRows {
         return reference.isEmpty() ? "" : "\nReference: " + SafeText.of(reference);
     }
 
-    static String change(long minorUnits, int scale) {
-        return minorUnits == 0 ? "" : (minorUnits > 0 ? "+" : "") + Amounts.grouped(minorUnits, scale);
+    /** What was paid out of a hold leaves the held amount, and what a clearing gives back of a hold is no payment. */
+    static long sizeOf(Entry entry) {
+        boolean paysFromHolds = entry.kind() == Entry.Kind.CLEARING || entry.kind() == Entry.Kind.POST;
+        return entry.amount() + (paysFromHolds ? entry.heldAmount() : 0);
+    }
+
+    static String amount(Entry entry, int scale) {
+        long size = sizeOf(entry);
+        return size == 0 && entry.kind() != Entry.Kind.CLEARING
+                ? ""
+                : (size > 0 ? "+" : "") + Amounts.grouped(size, scale);
     }
 
     static String unserved(LedgerAccess ledger) {

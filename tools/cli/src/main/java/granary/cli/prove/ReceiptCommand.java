@@ -119,15 +119,13 @@ public final class ReceiptCommand extends BaseCommand implements Callable<Intege
     }
 
     private static String line(Entry entry, PaymentFile file) {
-        // A clearing may give back part of a hold as well, which is no payment.
-        boolean cleared = entry.kind() == Entry.Kind.CLEARING;
-        long change = cleared || entry.amount() == 0 ? entry.amount() + entry.heldAmount() : entry.amount();
+        long change = EntryRows.sizeOf(entry);
         return "  %s%s %s%s: %s%s, at height %d, %s"
                 .formatted(
                         change > 0 ? "+" : "",
                         Amounts.grouped(change, file.scale()),
                         file.assetId(),
-                        !cleared && entry.amount() == 0 && change != 0 ? " held" : "",
+                        entry.kind() == Entry.Kind.POST && change < 0 ? " held" : "",
                         entry.kind(),
                         counterparty(entry, change),
                         entry.height(),
@@ -168,7 +166,8 @@ public final class ReceiptCommand extends BaseCommand implements Callable<Intege
         common.print(
                 Map.of("id", id.toString(), "outcome", windowClosed ? "none" : "unknown"),
                 windowClosed
-                        ? "none: no such transaction touched account %d, and none can any more.".formatted(account)
+                        ? "none: no such transaction touched account %d, and none can any more.%n".formatted(account)
+                                + "A draft with a deadline may have run under a later id, which 'trade status' prints."
                         : "unknown: no such transaction has touched account %d so far.".formatted(account));
         return windowClosed ? ExitCode.REFUSED : ExitCode.UNKNOWN;
     }

@@ -164,7 +164,7 @@ public final class StatementCommand extends BaseCommand implements Callable<Inte
                     EntryRows.time(entry.timeMillis()),
                     entry.kind(),
                     EntryRows.counterparty(entry),
-                    EntryRows.change(entry.amount(), scale),
+                    EntryRows.amount(entry, scale),
                     Amounts.grouped(entry.balance(), scale),
                     Amounts.grouped(entry.held(), scale),
                     entry.sequence(),

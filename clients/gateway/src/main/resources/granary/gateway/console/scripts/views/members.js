@@ -1,11 +1,11 @@
 /** The way in to accounts: by number, or through what has lately happened to a member's. */
 
 import { h } from '../dom.js';
-import { amount, count, dateTime, number } from '../format.js';
+import { count, dateTime, number } from '../format.js';
 import { ledger, presentGenesis } from '../gateway.js';
 import { scaleOf } from '../operations.js';
 import { accountLink, assetLink, card, heading, journeyPath, notice, provenHere, table } from '../parts.js';
-import { entryWithReference } from './statement.js';
+import { changeOf, entryWithReference } from './statement.js';
 
 const LATEST_ENTRIES = 20;
 
@@ -54,7 +54,7 @@ export async function memberPage(which, signal) {
     ['Time (UTC)', (row) => h('time', dateTime(row.timeMillis))],
     ['Account', (row) => accountLink(row.account), 'figures'],
     ['Entry', entryWithReference],
-    ['Amount', (row) => row.amount !== 0n && (row.amount > 0n ? '+' : '') + amount(row.amount, row.scale), 'number'],
+    ['Amount', (row) => changeOf(row, row.scale), 'number'],
     ['Asset', (row) => assetLink(row.asset)],
     ['Proof', (row) => h('a', { href: journeyPath(row.transaction) }, 'Journey'), 'number'],
   ];

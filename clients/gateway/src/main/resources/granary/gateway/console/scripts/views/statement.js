@@ -10,6 +10,9 @@ const DAY_MILLIS = 86_400_000;
 const USUAL_DAYS = 7;
 const MOST_LINES = 200;
 
+/** The most that the gateway proves at once. */
+const PAGE_ENTRIES = 25_000;
+
 export function statementCard(account, signal) {
   const daysAgo = (days) => new Date(Date.now() - days * DAY_MILLIS).toISOString().slice(0, 10);
   const day = (name, value) => h('input', { type: 'date', value, required: '', 'aria-label': name });
@@ -20,12 +23,12 @@ export function statementCard(account, signal) {
     period.abort();
     period = new AbortController();
     const ended = AbortSignal.any([signal, period.signal]);
-    load(
-      lines,
-      'Proving the statement…',
-      () => content(account, first.valueAsNumber, last.valueAsNumber + DAY_MILLIS, ended),
-      ended,
-    );
+    const [fromMillis, toMillis] = [first.valueAsNumber, last.valueAsNumber + DAY_MILLIS];
+    const showUntil = (endMillis) => {
+      const turn = { to: showUntil, isTurned: endMillis < toMillis };
+      load(lines, 'Proving the statement…', () => content(account, fromMillis, endMillis, ended, turn), ended);
+    };
+    showUntil(toMillis);
   };
   show();
   return card(
@@ -41,7 +44,6 @@ export function statementCard(account, signal) {
  */
 export function statementTable({ entries, opening, closing, scale, fromMillis, toMillis }, genesis, receiptOf) {
   const sum = (value) => amount(value, scale);
-  const change = (value) => (value > 0n ? `+${sum(value)}` : value < 0n && sum(value));
   const edge = (words, timeMillis, { balance, held }) => ({ words, timeMillis, balance, held });
   const hidden = entries.length - MOST_LINES;
   const rows = [
@@ -58,7 +60,7 @@ export function statementTable({ entries, opening, closing, scale, fromMillis, t
   const columns = [
     ['Time (UTC)', (row) => (row.timeMillis === 0 ? 'The beginning' : h('time', dateTime(row.timeMillis)))],
     ['Entry', (row) => (row.words ? h('strong', row.words) : entryWithReference(row))],
-    ['Amount', (row) => change(row.amount), 'number'],
+    ['Amount', (row) => row.kind && changeOf(row, scale), 'number'],
     ['Balance', (row) => (row.words ? h('strong', sum(row.balance)) : sum(row.balance)), 'number'],
     ['On hold', (row) => sum(row.held), 'number'],
     [
@@ -75,23 +77,35 @@ export function statementTable({ entries, opening, closing, scale, fromMillis, t
   return h('div.statement', table('Statement', columns, rows.filter(Boolean)));
 }
 
-async function content(account, fromMillis, toMillis, signal) {
+/** A busy period comes in parts, newest first, of which each is a whole statement. `turn.to` shows the part that ends at a given time. */
+async function content(account, fromMillis, toMillis, signal, turn) {
   if (toMillis <= fromMillis) return notice('No such period', 'The last day is before the first.');
   const { genesis, client } = await ledger();
   if (toMillis <= genesis.createdMillis) return notice('No such period', 'The ledger began after the last day.');
-  const period = { fromMillis: Math.max(fromMillis, genesis.createdMillis), toMillis };
+  const period = { fromMillis: Math.max(fromMillis, genesis.createdMillis), toMillis, limit: PAGE_ENTRIES };
   const { value: statement, proof } = await client.statement(BigInt(account), period, { signal });
+  const hasEarlier = statement.fromMillis > period.fromMillis;
+  const isPart = hasEarlier || turn.isTurned;
+  const name = isPart ? `statement-${account}-from-${statement.fromMillis}` : `statement-${account}`;
   const download = (format) =>
     button(`Download ${format.toUpperCase()}`, () =>
-      save(`statement-${account}.${format}`, writeStatementFile(genesis, proof, format)),
+      save(`${name}.${format}`, writeStatementFile(genesis, proof, format)),
     );
-  const tally = ` ${count(statement.entries.length, 'entry', 'entries')} in this period, and provably no other.`;
+  const when = isPart
+    ? `in the part of this period from ${dateTime(statement.fromMillis)} to ${dateTime(statement.toMillis)}`
+    : 'in this period';
+  const tally = ` ${count(statement.entries.length, 'entry', 'entries')} ${when}, and provably no other.`;
   return [
     statementTable(statement, genesis, (entry) => receiptButton(entry, signal)),
     h(
       'div.pager',
       h('span', badge('good', 'Verified in this browser'), tally),
-      h('div.row', download('json'), download('csv')),
+      h(
+        'div.row',
+        hasEarlier && button('Earlier part', () => turn.to(statement.fromMillis)),
+        download('json'),
+        download('csv'),
+      ),
     ),
   ];
 }
@@ -112,6 +126,21 @@ function receiptButton(entry, signal) {
 /** The payer chose the reference, so it is set apart from the page's own words and can hide none of them. */
 export function referenceLine(reference) {
   return reference !== '' && h('span.reference.soft', 'Reference: ', h('q', h('bdi', safeText(reference))));
+}
+
+/** What was paid out of a hold leaves the held amount, and what a clearing gives back of a hold is no payment. */
+export function sizeOf({ kind, amount: change, heldAmount }) {
+  return kind === 'clearing' || kind === 'post' ? change + heldAmount : change;
+}
+
+export function changeOf(entry, scale) {
+  const size = sizeOf(entry);
+  return (size !== 0n || entry.kind === 'clearing') && (size > 0n ? '+' : '') + amount(size, scale);
+}
+
+function clearingInWords(net) {
+  if (net === 0n) return 'Nothing paid in a clearing with ';
+  return net > 0n ? 'Received in a clearing with ' : 'Paid in a clearing with ';
 }
 
 export function entryWithReference(entry) {
@@ -135,10 +164,7 @@ export function entryInWords({ kind, counterparty, amount: change, heldAmount, t
     case 'post':
       return [change > 0n ? 'Received from a hold on ' : 'Hold paid out to ', other];
     case 'clearing':
-      return [
-        change + heldAmount === 0n ? 'Hold given back in the clearing of ' : 'Net position cleared through ',
-        other,
-      ];
+      return [clearingInWords(change + heldAmount), other, heldAmount !== 0n && ', which ended a hold'];
     case 'release':
       return ['Hold for ', other, ' released'];
     case 'expiry':

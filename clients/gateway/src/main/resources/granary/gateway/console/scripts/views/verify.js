@@ -14,7 +14,7 @@ import { ledger, presentGenesis } from '../gateway.js';
 import { operationList } from '../operations.js';
 import { accountLink, assetLink, blockLink, card, checks, facts, heading, journeyPath, load } from '../parts.js';
 import { cautionLine, memo, refusedStepLine } from './journey.js';
-import { entryInWords, referenceLine, statementTable } from './statement.js';
+import { entryInWords, referenceLine, sizeOf, statementTable } from './statement.js';
 
 const MAX_FILE_BYTES = 64e6;
 
@@ -186,14 +186,13 @@ function sender({ key, body }) {
   ]);
 }
 
-/** What a hold pays out leaves the held amount, and not the balance. */
 function payment({ account, scale, entries, reference }) {
   const line = (entry) =>
     h(
       'li',
       entryInWords(entry),
       ': ',
-      h('strong', `${amount(entry.amount === 0n ? entry.heldAmount : entry.amount, scale)} ${account.asset}`),
+      h('strong', `${amount(sizeOf(entry), scale)} ${account.asset}`),
       `, at ${dateTime(entry.timeMillis)} UTC`,
     );
   return [
