@@ -23,6 +23,7 @@ None of the losers was built.
 A clearing may do only what its house could already do, by posting the holds to itself, releasing the rest and paying transfers. So it needs the house in all three
 roles of each hold, and no lien or escrow that exists gains a new way to be spent. The same test means that nobody else can end the hold before it expires.
 The house's and the creditors' standing is checked as it would be in those transfers, so no freeze can be got round.
+From version 4 on, the house gets what a creditor cannot be paid ([B3206](bugs/B3206-a-debtor-stopped-a-clearing.md)).
 
 A position names its account although its hold does too. That costs 8 bytes. In return a draft needs a proof of the house alone, a receipt explains itself,
 and a refusal can name the account.
@@ -33,6 +34,26 @@ The kind is new, because the payee's side of a `post` can be returned, and a net
 A transaction may be 42 bytes larger for each position, up to 50,192. Other transactions keep their limit of 8,192.
 
 `netting` stays, because release 0.4.0 documents it. Holds are unchanged, so an earliest time or a raise can be added to them without touching this rule.
+
+## Remembering a day
+
+Ending the holds keeps the same positions from settling twice, but not the same day ([B3203](bugs/B3203-a-day-was-cleared-twice.md)).
+
+| Design | Why it lost |
+|---|---|
+| A claim in the clearing itself | A claim runs only within minutes of its reading of the log, and a draft is signed offline, hours ahead |
+| A note when the draft is submitted | Anybody may submit it, through any gateway |
+| A record for each day in the register | It grows for ever or forgets, and does nothing for a ledger of version 3 |
+| One note for a day, so that it is drafted once | A refused or corrected day could never be drafted again under its name |
+| **A note for each draft, under the day's next key** | Chosen |
+
+None of the losers was built.
+
+A note has the draft's first id, its deadline, its ticket's name and the hold that pays most. A drafter takes the day's next key only after it has judged every earlier note, and the ledger gives each key to one drafter.
+While a noted hold is active, its draft has not settled. That draft is harmless if its ticket is used, its deadline has passed, or the new draft ends the same hold.
+Once the hold has ended, its account's statement shows whether that draft ended it, and the draft can no longer settle if it did not. So of any two noted drafts of a day, at most one settles.
+
+A draft with a reference is noted under its positions too, so that a later run which forgets the reference is refused. It is not judged by them, since two days may have equal positions.
 
 ## A wrong guess about the weight
 

@@ -49,7 +49,7 @@ class ClearingIT extends GatewayFixture {
             granary.run(draft + file + " --until +1h").done();
             granary.offline("trade sign ~/%s --yes", file).done();
         }
-        granary.run("account freeze %d", seller).done();
+        granary.run("account freeze %d", house).done();
         JsonNode refusal = granary.run("trade submit ~/early.json --receipt ~/refusal.json")
                 .json(ExitCode.REFUSED);
         for (JsonNode shown : List.of(
@@ -57,9 +57,9 @@ class ClearingIT extends GatewayFixture {
                 granary.offline("verify ~/refusal.json --genesis ~/genesis.json")
                         .done())) {
             assertThat(shown.get("step").intValue()).isZero();
-            assertThat(shown.get("account").longValue()).isEqualTo(seller);
+            assertThat(shown.get("account").longValue()).isEqualTo(house);
         }
-        granary.run("account thaw %d", seller).done();
+        granary.run("account thaw %d", house).done();
         JsonNode settled = granary.run("trade submit ~/day.json").done();
 
         assertThat(granary.run("trade submit ~/day.json").done()).isEqualTo(settled);

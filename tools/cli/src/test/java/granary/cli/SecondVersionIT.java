@@ -2,7 +2,10 @@ package granary.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import granary.cli.terminal.ExitCode;
 import granary.testkit.Slow;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
@@ -67,7 +70,32 @@ class SecondVersionIT {
                 gateway.signed("/v1/drafts", draft).ok();
             }
             assertAReturnIsRenewedAcrossACharter(granary, paid.getLast());
+            assertAFrozenCreditorStopsADraftUntilVersion4(granary);
         }
+    }
+
+    /** B3206. */
+    private static void assertAFrozenCreditorStopsADraftUntilVersion4(Terminal granary) throws IOException {
+        granary.run("hold place --from 20 --to 22 --poster 22 --releaser 22 --amount 5 --asset UNIT@0")
+                .done();
+        granary.run("account freeze 21").done();
+        Files.writeString(granary.dir().resolve("day.csv"), "from,to,amount,asset\n20,21,3,UNIT@0\n");
+        String draft = "clearing draft ~/day.csv --house 22 --out ~/day.json";
+        assertThat(granary.run(draft)
+                        .json(ExitCode.REFUSED)
+                        .at("/stopped/0/account")
+                        .longValue())
+                .isEqualTo(21);
+
+        granary.run("amend --protocol-version 4").done();
+
+        granary.run(draft).done();
+        granary.offline("trade sign ~/day.json --yes").done();
+        assertThat(granary.run("trade submit ~/day.json")
+                        .done()
+                        .at("/kept_by_house/0/amount")
+                        .asString())
+                .isEqualTo("3");
     }
 
     /** B2770. */

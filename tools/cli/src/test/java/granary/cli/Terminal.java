@@ -66,12 +66,25 @@ record Terminal(Path dir) {
 
     /** For a command that needs no network. */
     Ended offline(String format, Object... values) {
+        return execute(words(format.formatted(values)));
+    }
+
+    /** Returns what a command that succeeds prints for people. */
+    String text(String format, Object... values) {
+        Ended ended = execute(Stream.of(words(format.formatted(values) + " --timeout 150"))
+                .filter(word -> !word.equals("--json"))
+                .toArray(String[]::new));
+        assertThat(ended.exitCode()).as(ended.out() + ended.err()).isEqualTo(ExitCode.DONE);
+        return ended.out();
+    }
+
+    private static Ended execute(String[] words) {
         var out = new StringWriter();
         var err = new StringWriter();
         int exitCode = Granary.commandLine()
                 .setOut(new PrintWriter(out))
                 .setErr(new PrintWriter(err))
-                .execute(words(format.formatted(values)));
+                .execute(words);
         return new Ended(exitCode, out.toString(), err.toString());
     }
 

@@ -4,6 +4,7 @@ import granary.protocol.genesis.Timing;
 import granary.protocol.transaction.Authorisation;
 import granary.protocol.transaction.Ticket;
 import granary.protocol.transaction.TransactionBody;
+import granary.protocol.transaction.TransactionId;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -13,7 +14,7 @@ import java.util.List;
  * Derives all the bodies of a draft from its first. A body can run only for minutes, so a draft with a deadline has up to 128. They differ
  * only in the time of their ids, one signature covers them all, and their {@link Ticket} lets only one of them run.
  */
-final class BodySeries {
+public final class BodySeries {
     private BodySeries() {}
 
     /** The longest time from the first id to the deadline. */
@@ -23,17 +24,22 @@ final class BodySeries {
                 (Authorisation.MAX_BODIES - 1) * strideMillis(timing) + timing.idWindowMillis());
     }
 
+    /** Throws if no series that begins with this id lasts until the deadline. */
+    public static void requireWithinReach(TransactionId first, long deadlineMillis, Timing timing) {
+        if (deadlineMillis > first.timeMillis() + longestMillis(timing)) {
+            Duration longest = Duration.ofMillis(longestMillis(timing));
+            throw TradeException.Reason.MALFORMED.because("a draft's deadline is at most %d h %d min after it opens"
+                    .formatted(longest.toHours(), longest.toMinutesPart()));
+        }
+    }
+
     /** The last body's window closes exactly at the deadline. Without a ticket, the first body is the only one. */
     static List<TransactionBody> from(TransactionBody first, Timing timing) {
         var bodies = new ArrayList<>(List.of(first));
         Ticket ticket = first.ticket();
         if (ticket != null) {
             long timeMillis = first.id().timeMillis();
-            if (ticket.deadlineMillis() > timeMillis + longestMillis(timing)) {
-                Duration longest = Duration.ofMillis(longestMillis(timing));
-                throw TradeException.Reason.MALFORMED.because("a draft's deadline is at most %d h %d min after it opens"
-                        .formatted(longest.toHours(), longest.toMinutesPart()));
-            }
+            requireWithinReach(first.id(), ticket.deadlineMillis(), timing);
             if (ticket.deadlineMillis() < first.id().closesMillis(timing) || ticket.deadlineMillis() >>> 48 != 0) {
                 throw TradeException.Reason.MALFORMED.because(
                         "a draft's deadline cannot come before its first id's window closes, at "

@@ -6,7 +6,9 @@ import granary.protocol.transaction.NetPosition;
 import granary.protocol.transaction.Operation;
 import granary.protocol.transaction.TransactionBody;
 import java.math.BigInteger;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -18,104 +20,233 @@ import java.util.stream.Collectors;
 
 /** Adds up what each account gets and owes, and pairs the debts with the holds that cover them. */
 public final class ClearingPlan {
+    /** A hold names no day. One that expires over this long after the day's holds is taken to be for a later day. */
+    private static final long SAME_DAY_MILLIS = Duration.ofHours(6).toMillis();
+
+    private static final Comparator<Hold> LARGEST_FIRST =
+            Comparator.comparingLong(Hold::remaining).reversed();
+
     /** An account that owes more than it has set aside for the house. */
     public record Shortfall(long house, long account, BigInteger owed, long setAside) {}
 
-    /** The clearings, one for each house, of which there are none if any account is short. */
-    public record Paired(List<Operation> operations, List<Shortfall> shortfalls) {}
+    /** A hold of one of the day's accounts that names the house, and that the clearing leaves as it is. */
+    public record UnusedHold(long house, Hold hold, Cause cause) {}
 
-    private record Spare(long house, NetPosition position) {}
+    /** Why a hold is not used. Only the first two keep it from counting as cover. */
+    public enum Cause {
+        NOT_GOVERNED,
+        EXPIRES_TOO_SOON,
+        LATER_DAY,
+        NO_POSITION_LEFT
+    }
+
+    /** The clearings, one for each house, of which there are none if any account is short. */
+    public record Paired(List<Operation> operations, List<Shortfall> shortfalls, List<UnusedHold> unused) {}
+
+    /**
+     * One account's part.
+     *
+     * @param cover the holds that count, in the order in which they pay
+     * @param firstMillis the earliest expiry among its holds for the house, whether or not that one counts
+     */
+    private record Part(long house, long account, BigInteger net, List<Hold> cover, long firstMillis) {
+        long setAside() {
+            return cover.stream().mapToLong(Hold::remaining).sum();
+        }
+
+        boolean isForTheDay(Hold hold, long usualMillis) {
+            return endOf(hold) - Math.min(firstMillis, usualMillis) <= SAME_DAY_MILLIS;
+        }
+
+        Part paying(Comparator<Hold> order) {
+            return new Part(house, account, net, cover.stream().sorted(order).toList(), firstMillis);
+        }
+
+        Part soonestFirst(long usualMillis) {
+            return paying(Comparator.<Hold>comparingLong(hold -> isForTheDay(hold, usualMillis) ? 0 : endOf(hold))
+                    .thenComparing(LARGEST_FIRST));
+        }
+
+        /** A credit takes one position, and a debt one for each hold that it takes from. */
+        List<NetPosition> positions(long usualMillis) {
+            if (net.bitLength() >= Long.SIZE) {
+                throw Reason.BAD_AMOUNT.because("account %d would get more than the largest amount".formatted(account));
+            }
+            long left = net.longValueExact();
+            if (left > 0) {
+                return List.of(new NetPosition(
+                        account,
+                        left,
+                        cover.stream()
+                                .findFirst()
+                                .filter(hold -> isForTheDay(hold, usualMillis))
+                                .map(Hold::id)));
+            }
+            var positions = new ArrayList<NetPosition>();
+            while (left < 0) {
+                Hold hold = cover.get(positions.size());
+                long amount = Math.max(left, -hold.remaining());
+                positions.add(new NetPosition(account, amount, Optional.of(hold.id())));
+                left -= amount;
+            }
+            return positions;
+        }
+    }
 
     private final Map<Long, SortedMap<Long, BigInteger>> netByHouse = new LinkedHashMap<>();
 
     /** Counts what one account owes another, in the house's asset. */
     public void add(long house, Operation.Transfer owed) {
-        SortedMap<Long, BigInteger> nets = netByHouse.computeIfAbsent(house, _ -> new TreeMap<>());
-        nets.merge(owed.from(), BigInteger.valueOf(owed.amount()).negate(), BigInteger::add);
-        nets.merge(owed.to(), BigInteger.valueOf(owed.amount()), BigInteger::add);
-        if (netByHouse.size() > TransactionBody.MAX_OPERATIONS) {
-            throw Reason.TOO_LARGE.because("a transaction clears through at most 32 houses");
-        }
+        add(house, owed.from(), BigInteger.valueOf(owed.amount()).negate());
+        add(house, owed.to(), BigInteger.valueOf(owed.amount()));
+    }
+
+    /** Counts the positions of a clearing that has been drafted. */
+    public void add(Operation.Clear clear) {
+        clear.positions().forEach(each -> add(clear.house(), each.account(), BigInteger.valueOf(each.amount())));
     }
 
     public List<Long> houses() {
         return List.copyOf(netByHouse.keySet());
     }
 
+    /** Returns what each account gets through the house or, if negative, owes. */
+    public SortedMap<Long, BigInteger> netsOf(long house) {
+        return Collections.unmodifiableSortedMap(netByHouse.getOrDefault(house, new TreeMap<>()));
+    }
+
     /**
-     * Takes each debtor's largest holds first. The accounts' other holds for the house are given back too, as far as the
-     * transaction has room, so that no account can crowd the others out with small ones.
+     * A debt takes the account's holds for this day, largest first, and only then later ones, soonest first. The day's other holds
+     * are given back as far as the transaction has room, and those for later days stay.
      *
      * @param holds active ones, of which only those count that the house governs until {@code untilMillis}
      */
     public Paired pair(List<Hold> holds, long untilMillis) {
-        var byHouse = new LinkedHashMap<Long, List<NetPosition>>();
-        var spare = new ArrayList<Spare>();
-        var shortfalls = new ArrayList<Shortfall>();
-        netByHouse.forEach((house, nets) -> {
-            Map<Long, List<Hold>> covers = coversFor(house, holds, untilMillis);
-            List<NetPosition> positions = byHouse.computeIfAbsent(house, _ -> new ArrayList<>());
-            nets.forEach((account, net) -> {
-                List<Hold> cover = covers.getOrDefault(account, List.of());
-                long setAside = cover.stream().mapToLong(Hold::remaining).sum();
-                if (net.add(BigInteger.valueOf(setAside)).signum() < 0) {
-                    shortfalls.add(new Shortfall(house, account, net.negate(), setAside));
-                    return;
-                }
-                for (NetPosition position : spread(account, net, cover)) {
-                    if (position.amount() == 0) {
-                        spare.add(new Spare(house, position));
-                    } else {
-                        positions.add(position);
-                    }
-                }
-            });
-        });
+        var unused = new ArrayList<UnusedHold>();
+        List<Part> unsorted = parts(holds, untilMillis, unused);
+        List<Shortfall> shortfalls = unsorted.stream()
+                .filter(part ->
+                        part.net().add(BigInteger.valueOf(part.setAside())).signum() < 0)
+                .map(part ->
+                        new Shortfall(part.house(), part.account(), part.net().negate(), part.setAside()))
+                .toList();
         if (!shortfalls.isEmpty()) {
-            return new Paired(List.of(), shortfalls);
+            return new Paired(List.of(), shortfalls, unused);
         }
-        int needed = byHouse.values().stream().mapToInt(List::size).sum();
-        if (needed > NetPosition.MAX_IN_TRANSACTION) {
-            throw Reason.TOO_LARGE.because(
-                    "that takes %d positions, one for each creditor and each debtor's hold, and a transaction has at most 1,000"
-                            .formatted(needed));
+        long usualMillis = usualExpiry(unsorted);
+        var parts = new ArrayList<>(unsorted);
+        parts.replaceAll(part -> part.soonestFirst(usualMillis));
+        int room = makeRoom(parts, usualMillis);
+
+        var byHouse = new LinkedHashMap<Long, List<NetPosition>>();
+        parts.forEach(part ->
+                byHouse.computeIfAbsent(part.house(), _ -> new ArrayList<>()).addAll(part.positions(usualMillis)));
+        for (Part part : parts) {
+            int used = (int) part.positions(usualMillis).stream()
+                    .filter(position -> position.hold().isPresent())
+                    .count();
+            for (Hold spare : part.cover().subList(used, part.cover().size())) {
+                if (!part.isForTheDay(spare, usualMillis)) {
+                    unused.add(new UnusedHold(part.house(), spare, Cause.LATER_DAY));
+                } else if (room == 0) {
+                    unused.add(new UnusedHold(part.house(), spare, Cause.NO_POSITION_LEFT));
+                } else {
+                    room--;
+                    byHouse.computeIfAbsent(part.house(), _ -> new ArrayList<>())
+                            .add(new NetPosition(part.account(), 0, Optional.of(spare.id())));
+                }
+            }
         }
-        spare.stream()
-                .limit(NetPosition.MAX_IN_TRANSACTION - needed)
-                .forEach(more -> byHouse.computeIfAbsent(more.house(), _ -> new ArrayList<>())
-                        .add(more.position()));
         return new Paired(
                 byHouse.entrySet().stream()
                         .filter(each -> !each.getValue().isEmpty())
                         .<Operation>map(each -> new Operation.Clear(each.getKey(), each.getValue()))
                         .toList(),
-                List.of());
+                List.of(),
+                unused);
     }
 
-    private static Map<Long, List<Hold>> coversFor(long house, List<Hold> holds, long untilMillis) {
-        return holds.stream()
-                .filter(hold -> hold.terms().isCoverFor(house))
-                .filter(hold -> hold.terms().expiresMillis() == Operation.PlaceHold.NEVER
-                        || hold.terms().expiresMillis() >= untilMillis)
-                .sorted(Comparator.comparingLong(Hold::remaining).reversed())
+    private void add(long house, long account, BigInteger amount) {
+        netByHouse.computeIfAbsent(house, _ -> new TreeMap<>()).merge(account, amount, BigInteger::add);
+        if (netByHouse.size() > TransactionBody.MAX_OPERATIONS) {
+            throw Reason.TOO_LARGE.because("a transaction clears through at most 32 houses");
+        }
+    }
+
+    private List<Part> parts(List<Hold> holds, long untilMillis, List<UnusedHold> uncounted) {
+        Map<Long, List<Hold>> byAccount = holds.stream()
                 .collect(Collectors.groupingBy(hold -> hold.terms().from()));
+        var parts = new ArrayList<Part>();
+        netByHouse.forEach((house, nets) -> nets.forEach((account, net) -> {
+            var cover = new ArrayList<Hold>();
+            long firstMillis = Long.MAX_VALUE;
+            for (Hold hold : byAccount.getOrDefault(account, List.of())) {
+                Operation.PlaceHold terms = hold.terms();
+                if (terms.isCoverFor(house)) {
+                    firstMillis = Math.min(firstMillis, endOf(hold));
+                    if (endOf(hold) >= untilMillis) {
+                        cover.add(hold);
+                    } else {
+                        uncounted.add(new UnusedHold(house, hold, Cause.EXPIRES_TOO_SOON));
+                    }
+                } else if (List.of(terms.to(), terms.poster(), terms.releaser()).contains(house)) {
+                    uncounted.add(new UnusedHold(house, hold, Cause.NOT_GOVERNED));
+                }
+            }
+            parts.add(new Part(house, account, net, cover, firstMillis));
+        }));
+        return parts;
     }
 
-    /** Makes a position for each hold. A credit goes with the first, and a debt takes from each until it is paid. */
-    private static List<NetPosition> spread(long account, BigInteger net, List<Hold> cover) {
-        if (net.bitLength() >= Long.SIZE) {
-            throw Reason.BAD_AMOUNT.because("account %d would get more than the largest amount".formatted(account));
+    /** The median of the debtors' first expiries, so that no one debtor decides which of the others' holds are for this day. */
+    private static long usualExpiry(List<Part> parts) {
+        boolean anyOwes = parts.stream().anyMatch(part -> part.net().signum() < 0);
+        long[] firsts = parts.stream()
+                .filter(part ->
+                        anyOwes ? part.net().signum() < 0 : !part.cover().isEmpty())
+                .mapToLong(Part::firstMillis)
+                .sorted()
+                .toArray();
+        return firsts.length == 0 ? Long.MAX_VALUE : firsts[(firsts.length - 1) / 2];
+    }
+
+    /**
+     * Returns how many positions are left. While there are too few, the debtors with the most pay from their largest holds of any day,
+     * so that no account can crowd the others out with small ones.
+     */
+    private static int makeRoom(List<Part> parts, long usualMillis) {
+        Comparator<Part> bySize =
+                Comparator.comparingInt(part -> part.positions(usualMillis).size());
+        int needed = parts.stream()
+                .mapToInt(part -> part.positions(usualMillis).size())
+                .sum();
+        List<Part> crowding = parts.stream()
+                .filter(part -> part.positions(usualMillis).size() > 1)
+                .sorted(bySize.reversed())
+                .toList();
+        for (Part part : crowding) {
+            Part compact = part.paying(LARGEST_FIRST);
+            int saved = part.positions(usualMillis).size()
+                    - compact.positions(usualMillis).size();
+            if (needed > NetPosition.MAX_IN_TRANSACTION && saved > 0) {
+                parts.set(parts.indexOf(part), compact);
+                needed -= saved;
+            }
         }
-        long left = net.longValueExact();
-        if (cover.isEmpty()) {
-            return left == 0 ? List.of() : List.of(new NetPosition(account, left, Optional.empty()));
+        if (needed > NetPosition.MAX_IN_TRANSACTION) {
+            Part most = Collections.max(parts, bySize);
+            throw Reason.TOO_LARGE.because(
+                    "that takes %d positions, one for each creditor and each debtor's hold, and a transaction has at most 1,000. Account %d takes the most, with %d"
+                            .formatted(
+                                    needed,
+                                    most.account(),
+                                    most.positions(usualMillis).size()));
         }
-        var positions = new ArrayList<NetPosition>();
-        for (Hold hold : cover) {
-            long amount = Math.max(left, -hold.remaining());
-            positions.add(new NetPosition(account, amount, Optional.of(hold.id())));
-            left -= amount;
-        }
-        return positions;
+        return NetPosition.MAX_IN_TRANSACTION - needed;
+    }
+
+    private static long endOf(Hold hold) {
+        long expiresMillis = hold.terms().expiresMillis();
+        return expiresMillis == Operation.PlaceHold.NEVER ? Long.MAX_VALUE : expiresMillis;
     }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
+import granary.client.trade.ClearingPlan.Cause;
 import granary.protocol.crypto.Hash;
 import granary.protocol.register.Hold;
 import granary.protocol.transaction.HoldId;
@@ -13,10 +14,13 @@ import granary.protocol.transaction.Operation.PlaceHold;
 import granary.protocol.transaction.Operation.Transfer;
 import granary.protocol.transaction.TransactionId;
 import java.math.BigInteger;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
+import org.assertj.core.groups.Tuple;
 import org.junit.jupiter.api.Test;
 
 class ClearingPlanTest {
@@ -50,6 +54,52 @@ class ClearingPlanTest {
 
         assertThat(plan.pair(holds, UNTIL_MILLIS).shortfalls())
                 .containsExactly(new ClearingPlan.Shortfall(HOUSE, 1, BigInteger.TEN, 9));
+        // B3205.
+        assertThat(unused()).containsExactly(tuple(10L, Cause.NOT_GOVERNED), tuple(10L, Cause.EXPIRES_TOO_SOON));
+    }
+
+    /** B3204. Account 1 owes, 2 is owed and has holds for both days, and 3 is owed and has one only for a later day. */
+    @Test
+    void holdsForLaterDaysStay() {
+        plan.add(HOUSE, new Transfer(1, 2, 20));
+        plan.add(HOUSE, new Transfer(1, 3, 10));
+        List.of(
+                        cover(1, 90, 72),
+                        cover(1, 91),
+                        cover(1, 50, 24),
+                        cover(1, 5, 26),
+                        cover(2, 92, 48),
+                        cover(2, 6, 25),
+                        cover(3, 93, 48))
+                .forEach(this::place);
+
+        assertThat(positions())
+                .extracting(NetPosition::account, NetPosition::amount, this::sizeOfHold)
+                .containsExactly(tuple(1L, -30L, 50L), tuple(2L, 20L, 6L), tuple(3L, 10L, 0L), tuple(1L, 0L, 5L));
+        assertThat(unused())
+                .containsExactlyElementsOf(LongStream.range(90, 94)
+                        .mapToObj(size -> tuple(size, Cause.LATER_DAY))
+                        .toList());
+    }
+
+    @Test
+    void aDebtTakesTheNextDaysHoldOnlyIfItMust() {
+        plan.add(HOUSE, new Transfer(1, 2, 60));
+        List.of(cover(1, 90, 72), cover(1, 20, 48), cover(1, 50, 24)).forEach(this::place);
+
+        assertThat(positions())
+                .extracting(NetPosition::amount, this::sizeOfHold)
+                .containsExactly(tuple(-50L, 50L), tuple(-10L, 20L), tuple(60L, 0L));
+    }
+
+    @Test
+    void smallHoldsThatExpireFirstStopNobody() {
+        plan.add(HOUSE, new Transfer(1, 2, 1500));
+        LongStream.range(0, 1500).forEach(_ -> place(cover(1, 1, 24)));
+        place(cover(1, 1500, 72));
+
+        assertThat(positions()).hasSize(1000).extracting(NetPosition::amount).startsWith(-1500L, 1500L, 0L);
+        assertThat(unused()).hasSize(502).containsOnly(tuple(1L, Cause.NO_POSITION_LEFT));
     }
 
     @Test
@@ -66,6 +116,24 @@ class ClearingPlanTest {
 
     private List<NetPosition> positions() {
         return ((Operation.Clear) plan.pair(holds, UNTIL_MILLIS).operations().getFirst()).positions();
+    }
+
+    private List<Tuple> unused() {
+        return plan.pair(holds, UNTIL_MILLIS).unused().stream()
+                .map(each -> tuple(each.hold().remaining(), each.cause()))
+                .toList();
+    }
+
+    private long sizeOfHold(NetPosition position) {
+        return holds.stream()
+                .filter(hold -> position.hold().equals(Optional.of(hold.id())))
+                .mapToLong(Hold::remaining)
+                .sum();
+    }
+
+    private static PlaceHold cover(long account, long amount, int hours) {
+        return new PlaceHold(
+                account, HOUSE, amount, HOUSE, HOUSE, Duration.ofHours(hours).toMillis());
     }
 
     private static PlaceHold cover(long account, long amount) {

@@ -6,6 +6,7 @@ import granary.backoffice.runs.RunTally;
 import granary.cli.terminal.ExitCode;
 import granary.client.answer.Answer;
 import granary.client.trade.DraftOutcome;
+import granary.protocol.state.Entry;
 
 /** How a {@link RepeatableCommand} ends. No ending says that no try was sent, and none says "refused" without the ledger's answer. */
 public final class Ending {
@@ -31,6 +32,11 @@ public final class Ending {
 
     /** Refuses a request that can be met only while its name has not paid. */
     public static Ending tooLateAfter(Answer.Settled payment) {
+        return REFUSED;
+    }
+
+    /** Does the same, where the payment is proven by one of its entries. */
+    public static Ending tooLateAfter(Entry payment) {
         return REFUSED;
     }
 

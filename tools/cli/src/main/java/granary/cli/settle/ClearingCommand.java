@@ -9,32 +9,40 @@ import granary.cli.terminal.BaseCommand;
 import granary.cli.terminal.CommandDeadline;
 import granary.cli.terminal.ControlTotals;
 import granary.cli.terminal.ExitCode;
-import granary.cli.terminal.TextTable;
 import granary.cli.terminal.TimeoutOption;
-import granary.client.trade.Amounts;
+import granary.client.AccountFinder;
+import granary.client.trade.BodySeries;
 import granary.client.trade.ClearingPlan;
 import granary.client.trade.Draft;
+import granary.client.trade.DraftSummary;
 import granary.client.trade.ProofBundle;
+import granary.client.trade.TradeException;
+import granary.protocol.keys.KeyLog;
 import granary.protocol.list.ListPage;
 import granary.protocol.list.Selection;
+import granary.protocol.register.Account;
 import granary.protocol.register.Hold;
 import granary.protocol.register.RecordKey;
+import granary.protocol.state.Entry;
 import granary.protocol.transaction.AssetId;
+import granary.protocol.transaction.HoldId;
 import granary.protocol.transaction.TransactionId;
 import granary.runtime.SetupException;
-import java.math.BigInteger;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletionException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -55,7 +63,7 @@ public final class ClearingCommand extends BaseCommand {
     @Command(
             name = "draft",
             description =
-                    "Net a file of obligations, and write the draft. If any account is short, list those instead.")
+                    "Net a file of obligations, and write the draft. If any account is short, or the day has been cleared, say so instead. --reference names the day.")
     static final class Write extends BaseCommand implements Callable<Integer> {
         @Parameters(paramLabel = "FILE", description = "Who owes whom: a CSV file with from, to, amount and asset.")
         Path file;
@@ -82,17 +90,32 @@ public final class ClearingCommand extends BaseCommand {
 
         @Override
         public Integer call() {
+            if (Files.exists(out)) {
+                throw new SetupException(out + " exists already. Name another file, or remove it");
+            }
             try (LedgerAccess ledger = LedgerAccess.open(common.dir());
                     var session = new ClientSession(ledger, ledger.defaultMember())) {
+                // The first reading of a long key log is not bounded by the timeout, and so comes before it.
+                var _ = session.paymentKeys(KeyLog.RUNS, timeout.duration(), common::progress);
                 CommandDeadline deadline = timeout.deadline();
                 ProofBundle proofBundle = session.proofBundle(deadline);
                 ClearingPlan plan = plan(proofBundle, session, deadline);
-                var holds = new ArrayList<Hold>();
-                plan.houses().forEach(house -> holds.addAll(holdsFor(house, session, deadline)));
                 TransactionId id = drafting.newId(ledger.genesis(), DraftOptions.nowMillis(proofBundle));
-                ClearingPlan.Paired paired = plan.pair(holds, drafting.closesMillis(id, ledger.genesis()));
-                if (!paired.shortfalls().isEmpty()) {
-                    report(paired.shortfalls(), proofBundle);
+                long closesMillis = drafting.closesMillis(id, ledger.genesis());
+                // A deadline that is too late would otherwise be reported as members who are short.
+                BodySeries.requireWithinReach(id, closesMillis, ledger.genesis().timing());
+                var day = new ClearingDay(plan, drafting.reference(), session, deadline, common);
+                // A day that has settled has used its holds, and would look as if every debtor were short.
+                Optional<Entry> cleared = day.settlement();
+                if (cleared.isPresent()) {
+                    return decline(cleared.get());
+                }
+                ClearingPlan.Paired paired = pair(plan, closesMillis, session, deadline);
+                var findings = new ClearingFindings(
+                        plan, paired, accountsOf(plan, session, deadline), proofBundle, closesMillis);
+                if (findings.stopTheClearing()) {
+                    ObjectNode json = JsonNodeFactory.instance.objectNode();
+                    common.print(json, "No draft was written. " + String.join("\n\n", findings.report(json)));
                     return ExitCode.REFUSED;
                 }
                 if (paired.operations().isEmpty()) {
@@ -101,9 +124,25 @@ public final class ClearingCommand extends BaseCommand {
                 }
                 Draft draft = drafting.draft(
                         id, paired.operations(), proofBundle, ledger.wallet(), new KeyNames(common), List.of());
-                DraftFiles.create(common, draft, out);
-                return ExitCode.DONE;
+                return day.admit(draft).map(this::decline).orElseGet(() -> write(draft, findings));
             }
+        }
+
+        private int decline(Entry ofEarlierClearing) {
+            ClearingDay.reportCleared(ofEarlierClearing, common);
+            return ExitCode.REFUSED;
+        }
+
+        /** The findings come last, since the draft's own words may have a thousand lines. */
+        private int write(Draft draft, ClearingFindings findings) {
+            DraftFiles.create(draft, out);
+            DraftSummary words = DraftSummary.of(draft, Set.of());
+            ObjectNode json = words.toJson();
+            var paragraphs = new ArrayList<>(List.of(words.text()));
+            paragraphs.addAll(findings.report(json));
+            paragraphs.add("Written to " + out + ". " + DraftFiles.nextStep(draft, out));
+            common.print(json, String.join("\n\n", paragraphs));
+            return ExitCode.DONE;
         }
 
         private ClearingPlan plan(ProofBundle proofBundle, ClientSession session, CommandDeadline deadline) {
@@ -127,41 +166,42 @@ public final class ClearingCommand extends BaseCommand {
             return plan;
         }
 
-        private static List<Hold> holdsFor(long house, ClientSession session, CommandDeadline deadline) {
-            var selection = new Selection.HoldsOf(house, false, true);
-            var holds = new ArrayList<Hold>();
+        /** A hold with another payee is not in the house's list, so it is looked for among those of the accounts that are short. */
+        private static ClearingPlan.Paired pair(
+                ClearingPlan plan, long closesMillis, ClientSession session, CommandDeadline deadline) {
+            var holds = new TreeMap<HoldId, Hold>();
+            plan.houses().forEach(house -> list(new Selection.HoldsOf(house, false, true), holds, session, deadline));
+            ClearingPlan.Paired paired = plan.pair(List.copyOf(holds.values()), closesMillis);
+            if (paired.shortfalls().isEmpty()) {
+                return paired;
+            }
+            paired.shortfalls()
+                    .forEach(
+                            each -> list(new Selection.HoldsOf(each.account(), true, false), holds, session, deadline));
+            return plan.pair(List.copyOf(holds.values()), closesMillis);
+        }
+
+        private static void list(
+                Selection selection, Map<HoldId, Hold> holds, ClientSession session, CommandDeadline deadline) {
             for (Optional<RecordKey> next = Optional.of(selection.start()); next.isPresent(); ) {
                 RecordKey from = next.get();
                 ListPage page =
                         session.proven(deadline, (client, left) -> client.list(selection, from, ListPage.FULL, left));
-                page.records().forEach(record -> holds.add((Hold) record));
+                page.records().stream().map(Hold.class::cast).forEach(hold -> holds.put(hold.id(), hold));
                 next = page.next();
             }
-            return holds;
         }
 
-        private void report(List<ClearingPlan.Shortfall> shortfalls, ProofBundle proofBundle) {
-            ObjectNode json = JsonNodeFactory.instance.objectNode();
-            ArrayNode items = json.putArray("short");
-            TextTable table = new TextTable().row("Account", "Asset", "Owes", "Set aside", "Short by");
-            for (ClearingPlan.Shortfall each : shortfalls) {
-                AssetId asset = proofBundle.account(each.house()).asset();
-                int scale = proofBundle.scale(asset);
-                String owed = Amounts.format(each.owed(), scale);
-                String setAside = Amounts.format(each.setAside(), scale);
-                String lacking = Amounts.format(each.owed().subtract(BigInteger.valueOf(each.setAside())), scale);
-                items.addObject()
-                        .put("account", each.account())
-                        .put("asset", asset.toString())
-                        .put("owes", owed)
-                        .put("set_aside", setAside)
-                        .put("short_by", lacking);
-                table.row(each.account(), asset, owed, setAside, lacking);
+        private static Map<Long, Account> accountsOf(
+                ClearingPlan plan, ClientSession session, CommandDeadline deadline) {
+            List<Long> numbers = plan.houses().stream()
+                    .flatMap(house -> plan.netsOf(house).keySet().stream())
+                    .toList();
+            try {
+                return new AccountFinder(session.client()).find(numbers, deadline::remaining);
+            } catch (CompletionException _) {
+                throw new TradeException(TradeException.Reason.UNANSWERED, "no executor proved the accounts in time");
             }
-            common.print(
-                    json,
-                    "No draft was written, because these accounts owe more than they have set aside for the house:\n"
-                            + table);
         }
     }
 }

@@ -15,11 +15,13 @@ import granary.protocol.state.Outcome;
 import granary.protocol.transaction.Origins;
 import granary.protocol.transaction.TransactionKey;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Tells the user what has become of a draft. */
@@ -59,14 +61,16 @@ record DraftReport(
                 json.put("id", answer.key().id().toString())
                         .put("height", answer.height())
                         .put("position", answer.position());
-                Optional<String> place =
-                        RefusalPlace.lookUp(answer.proof(), draft.body().operations(), session, json);
+                var lines = new ArrayList<String>();
+                RefusalPlace.lookUp(answer.proof(), draft.body().operations(), session, json)
+                        .ifPresent(lines::add);
+                lines.addAll(OrderSubmitter.whatTheDraftCouldNotSay(answer, draft.body(), session, json));
                 yield "final at height %d, position %d.%s%s"
                         .formatted(
                                 answer.height(),
                                 answer.position(),
                                 outcome.isVoid() ? " It changed nothing: " + advice(answer.outcome()) : "",
-                                place.map("\n"::concat).orElse(""));
+                                lines.stream().map("\n"::concat).collect(Collectors.joining()));
             }
             case DraftOutcome.CalledOff(TransactionKey by, var _) -> {
                 json.put("cancelled_by", Long.toString(by.origin()));

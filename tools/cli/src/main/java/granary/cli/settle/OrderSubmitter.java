@@ -16,6 +16,7 @@ import granary.protocol.genesis.Timing;
 import granary.protocol.transaction.HoldId;
 import granary.protocol.transaction.Operation;
 import granary.protocol.transaction.Transaction;
+import granary.protocol.transaction.TransactionBody;
 import granary.protocol.transaction.TransactionId;
 import granary.runtime.SetupException;
 import java.nio.file.Path;
@@ -61,6 +62,9 @@ record OrderSubmitter(
             order.sentences().forEach(sentence -> lines.add("  " + sentence));
             nameWhatWasMade(order.transaction(), json, lines);
         }
+        if (answer instanceof Answer.Saved saved) {
+            lines.addAll(whatTheDraftCouldNotSay(saved, order.transaction().body(), session, json));
+        }
         String words = String.join("\n", lines);
         if (answer instanceof Answer.Saved saved) {
             ResultFile.write(
@@ -77,6 +81,19 @@ record OrderSubmitter(
         }
         common.print(json, words);
         return Ending.of(answer);
+    }
+
+    /** A draft with a deadline runs under one of many ids, and a clearing's members need that id for their receipts. */
+    static List<String> whatTheDraftCouldNotSay(
+            Answer.Saved saved, TransactionBody body, ClientSession session, ObjectNode json) {
+        var lines = new ArrayList<String>();
+        if (saved instanceof Answer.Settled settled) {
+            lines.addAll(UnpaidCreditors.lookUp(settled, body.operations(), session, json));
+        }
+        if (saved.proof().isOwn() && (body.ticket() != null || TransactionBody.positionsIn(body.operations()) > 0)) {
+            lines.add("It ran under the id " + saved.key().id());
+        }
+        return lines;
     }
 
     /** Reports an unknown outcome, since an earlier try with the same id may have been sent. */

@@ -19,6 +19,7 @@ import granary.client.trade.DraftSummary;
 import granary.client.trade.OperationJson;
 import granary.client.trade.ProofBundle;
 import granary.client.trade.TradeException;
+import granary.protocol.state.Entry;
 import granary.protocol.transaction.Operation;
 import granary.protocol.transaction.TransactionBody;
 import granary.protocol.transaction.TransactionId;
@@ -291,6 +292,11 @@ public final class TradeCommand extends BaseCommand {
                         Draft.renewing(old.body(), id, session.proofBundle(deadline), ledger.wallet()));
                 if (old.hasDeadline() && !renewed.hasDeadline()) {
                     renewed = renewed.until(renewed.opensMillis() + old.closesMillis() - old.opensMillis());
+                }
+                Optional<Entry> cleared = ClearingDay.admit(renewed, session, deadline, common);
+                if (cleared.isPresent()) {
+                    ClearingDay.reportCleared(cleared.get(), common);
+                    return Ending.tooLateAfter(cleared.get());
                 }
                 DraftFiles.replace(common, old, renewed, file);
                 return Ending.DONE;
