@@ -9,6 +9,6 @@
 
 **The option that lost.** The report suggested that nodes refuse that charter too. They would then differ from 0.5.0's nodes, which is this bug again, and a directory in which 0.5.0 had stored it would not open.
 
-**The script** drafts that charter with this release, and so ends with 2. SCRIPT3244
+**The script** drafts that charter with this release, and so ends with 2. With the charter drafted and signed by 0.5.0's commands it passed: `submit` said "pending". That run was before B3351's fix, since which `submit` exits with 3 there.
 
 **Test.** `CharterAmongReleasesTest`.

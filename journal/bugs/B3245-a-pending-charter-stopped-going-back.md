@@ -14,6 +14,6 @@
 
 **What is left.** If 0.5.0's commands draft that charter, nodes of 0.4.0 still blame their peers while it is pending.
 
-**The script** drafts that charter with this release, and so ends with 2. SCRIPT3245
+**The script** drafts that charter with this release, and so ends with 2. With the charter drafted and signed by 0.5.0's commands it passes, and the executor goes back.
 
 **Tests.** `StragglersTest.aNodesDatabaseHasTheHandoversAndNoPendingCharter`, and `CharterAmongReleasesTest`.

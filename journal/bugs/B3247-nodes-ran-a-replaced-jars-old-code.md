@@ -7,6 +7,6 @@
 **Fix.** The cache and each unsigned copy have the jars' checksum in their names, so nothing that was made from other jars is found. Sizes and times, as the report suggested, would miss a replacement that keeps both, and would lose the cache whenever a release is copied without its times.
 The JVM does check the commands' cache, by the jars' sizes and times.
 
-**Cost.** Each `up` or `node run` reads the jars once. COST
+**Cost.** Each `up` or `node run` reads the jars once. That took 56 to 60 ms of processor time for the release's 135 MB, in three runs.
 
 **Test.** `ReplacedJarTest`.
