@@ -76,3 +76,4 @@ A routed bulk of 4,000 then took 4.2 s, in one run on 4/4/4 on a loaded machine.
 
 A draft is not given back. It can stay valid for hours, or be dated far ahead, and a watch for so long would be state that a restore loses.
 So signatures that were collected over several days can all run on one, but never exceed those days' limits together.
+That was [B3211](bugs/B3211-drafts-outlived-their-token.md), and [the gate](one-gate.md) has since changed both.

@@ -4,6 +4,7 @@ import granary.protocol.crypto.PublicKey;
 import granary.protocol.crypto.Signer;
 import granary.runtime.SetupException;
 import granary.runtime.disk.Folders;
+import granary.runtime.disk.TimedFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -22,7 +24,7 @@ public final class KeyFolder {
     private static final String SUFFIX = ".key";
 
     private final Path folder;
-    private final SortedMap<String, StoredKey> read = new TreeMap<>();
+    private final SortedMap<String, StoredKey> read = new ConcurrentSkipListMap<>();
 
     /** @param dir the folder of a local network or of a member, or any other */
     public KeyFolder(Path dir) {
@@ -60,23 +62,28 @@ public final class KeyFolder {
         return new TreeMap<>(read);
     }
 
-    /** A file that cannot be read is an error only if no other has the key. */
-    public synchronized Optional<Signer> find(PublicKey key) {
+    /** A file that cannot be read is an error only if no other has the key. A key that has been read needs no disk. */
+    public Optional<Signer> find(PublicKey key) {
         return among(read, key).or(() -> {
-            var failures = new ArrayList<SetupException>();
-            for (String name : names()) {
-                try {
-                    load(name);
-                } catch (SetupException e) {
-                    failures.add(e);
-                }
-            }
+            List<SetupException> failures = TimedFiles.read("keys", this, this::loadAll);
             Optional<Signer> found = among(read, key);
             if (found.isEmpty() && !failures.isEmpty()) {
                 throw failures.getFirst();
             }
             return found;
         });
+    }
+
+    private synchronized List<SetupException> loadAll() {
+        var failures = new ArrayList<SetupException>();
+        for (String name : names()) {
+            try {
+                load(name);
+            } catch (SetupException e) {
+                failures.add(e);
+            }
+        }
+        return failures;
     }
 
     private void load(String name) {

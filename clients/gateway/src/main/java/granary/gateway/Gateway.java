@@ -32,6 +32,7 @@ import granary.gateway.api.PaymentRoutes;
 import granary.gateway.api.Receipts;
 import granary.gateway.api.RouteAllowances;
 import granary.gateway.api.RunRoutes;
+import granary.gateway.api.SignatureCharges;
 import granary.gateway.api.SigningProbe;
 import granary.gateway.api.StateRoutes;
 import granary.gateway.api.StorageProbe;
@@ -53,6 +54,7 @@ import granary.protocol.keys.KeyLog;
 import granary.runtime.ClientRuntime;
 import granary.runtime.DirectorySource;
 import granary.runtime.SetupException;
+import granary.runtime.disk.TimedFiles;
 import io.javalin.Javalin;
 import io.javalin.compression.CompressionStrategy;
 import io.javalin.config.JavalinConfig;
@@ -93,8 +95,11 @@ public final class Gateway implements AutoCloseable {
     private final ClientRuntime runtime = new ClientRuntime(2);
     private final ErrorMapper errors = new ErrorMapper();
     private final AccessLog accessLog;
+    private final TimedFiles files;
     private final Javalin server;
     private final ExecutorService background = Executors.newVirtualThreadPerTaskExecutor();
+    private final ExecutorService chores = Executors.newThreadPerTaskExecutor(
+            Thread.ofPlatform().daemon().name("gateway-chore").factory());
     private final CompletableFuture<Void> closed = new CompletableFuture<>();
 
     private interface Chore {
@@ -124,6 +129,7 @@ public final class Gateway implements AutoCloseable {
         keys = new KeyLogs(config.keyCache(), keyLedger.apply(client), credentials.claimant());
         var revocations = new Revocations(keys.of(KeyLog.TOKENS), keys.secret());
         var keyReadiness = new KeyReadiness(log -> keys.of(log).progress(), System::nanoTime);
+        var lookups = new OutcomeLookups(client::outcome, credentials.genesis().timing(), InstantSource.system());
         var services = new GatewayServices(
                 runtime,
                 credentials.member(),
@@ -137,11 +143,14 @@ public final class Gateway implements AutoCloseable {
                         new TransactionArchive(runtime, client::directory, credentials.clientKey()),
                         credentials.member()),
                 new FreshReads(client),
-                new OutcomeLookups(client::outcome, credentials.genesis().timing(), InstantSource.system()));
+                lookups,
+                new SignatureCharges(keys, client, lookups, background));
         var connections = new ConnectionTable(maxConnections);
         accessLog = new AccessLog(config.accessLog(), AccessLog.MAX_FILE_BYTES);
+        var authenticator = new Authenticator(operator, config.tokens(), revocations, config.withoutToken());
+        files = authenticator.files();
         var admission = new RequestAdmission(
-                new Authenticator(operator, config.tokens(), revocations, config.withoutToken()),
+                authenticator,
                 new OriginPolicy(config.names(), config.origins()),
                 connections,
                 accessLog,
@@ -161,7 +170,7 @@ public final class Gateway implements AutoCloseable {
                 .toList()
                 .forEach(endpoint -> server.unsafe.routes.head(endpoint.path, endpoint.handler));
         begin(() -> services.reads().findFloor(keys.of(KeyLog.TOKENS)));
-        begin(new RevocationKeeper(config.tokens(), operator, revocations)::run);
+        begin(new RevocationKeeper(config.tokens(), operator, revocations, files)::run);
     }
 
     /** Returns once the gateway listens. Throws a {@link SetupException} if it cannot. */
@@ -202,6 +211,7 @@ public final class Gateway implements AutoCloseable {
     public synchronized void close() {
         errors.beginStopping();
         background.shutdownNow();
+        chores.shutdownNow();
         runtime.close();
         keys.close();
         server.stop();
@@ -219,7 +229,7 @@ public final class Gateway implements AutoCloseable {
     }
 
     private void begin(Chore chore) {
-        background.execute(() -> {
+        chores.execute(() -> {
             try {
                 chore.run();
             } catch (InterruptedException _) {
@@ -243,11 +253,14 @@ public final class Gateway implements AutoCloseable {
             Revocations revocations) {
         var accounts = new AccountCache(services.client());
         var scales = new AssetScaleCache(services.client(), accounts);
-        Supplier<IbanTable> ibans = new IbanFile(config.ibans())::read;
+
+        var ibanFile = new IbanFile(config.ibans());
+        Supplier<IbanTable> ibans = () -> TimedFiles.read("IBANs", ibanFile, ibanFile::read);
         return List.of(
                 new AboutRoutes(
                         services,
                         credentials.genesisFile(),
+                        files,
                         tls.map(TlsIdentity::expires),
                         new GatewayReadiness(services.client()),
                         new GatewayReadiness(services.payerClient()),
@@ -310,9 +323,9 @@ public final class Gateway implements AutoCloseable {
         javalin.concurrency.useVirtualThreads = true;
         javalin.http.prefer405over404 = true;
         javalin.http.compressionStrategy = CompressionStrategy.NONE;
-        javalin.staticFiles.add(files -> {
-            files.directory = CONSOLE;
-            files.location = Location.CLASSPATH;
+        javalin.staticFiles.add(console -> {
+            console.directory = CONSOLE;
+            console.location = Location.CLASSPATH;
         });
     }
 }

@@ -2,7 +2,9 @@ package granary.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import granary.protocol.statement.FeedPage;
 import granary.testkit.Slow;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
@@ -122,6 +124,27 @@ class GatewayBulksIT extends GatewayFixture {
 
         assertThat(outcomesIn(send(gateway, "rekeyed", orders).ok())).containsExactly("cancelled", "settled");
         assertThat(gateway.balance(52)).isEqualTo("1000005");
+    }
+
+    /** B3264. With a page of the feed for each return, reading alone took longer than this wait. */
+    @Test
+    void theLargestBulkOfReturnsSettles() {
+        long cursor = gateway.get("/v1/members/16").ok().get("entries").longValue();
+        gateway.signed(BULK + "?wait=120", bulk(10_000, place -> transfer(60, 61 + 45 * (place % 20), "1")))
+                .ok();
+        List<String> returns = new ArrayList<>();
+        while (returns.size() < 10_000) {
+            FeedPage page = client.feed(16, cursor + returns.size(), TIMEOUT).join();
+            page.entries()
+                    .forEach(paid -> returns.add("{'type': 'return', 'from': %d, 'sequence': %d}"
+                            .formatted(paid.account(), paid.sequence())));
+        }
+
+        JsonNode returned = gateway.signed(OPERATIONS_BULK + "?wait=90", transactions(10_000, returns::get))
+                .ok();
+
+        assertThat(returned.get("settled").intValue()).isEqualTo(10_000);
+        assertThat(gateway.balance(60)).isEqualTo("1000000");
     }
 
     private static GatewayCaller.Reply send(GatewayCaller caller, String key, String body) {

@@ -121,7 +121,8 @@ class GatewayTokensIT extends GatewayFixture {
         terminal.offline("gateway token create bare --may pay --daily UNIT@0=1").wasBadInput("--zone");
         terminal.offline("gateway token create bare --may pay --daily UNIT@0=1 --zone Kansas")
                 .wasBadInput("Kansas");
-        terminal.offline("gateway token create bare --may rekey --expires +1h").done();
+        terminal.offline("gateway token create bare --may rekey --unlimited --expires +1h")
+                .done();
     }
 
     @Test

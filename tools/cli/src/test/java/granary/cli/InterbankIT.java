@@ -658,6 +658,10 @@ class InterbankIT extends GatewayFixture {
     @Test
     void aBulkOfManyPayersIsSentInLotsAsItsRoutesOwnerSigns() throws IOException {
         importPayersWithARoute(5000);
+        // B3215: the limit has no room for a lot that is signed twice.
+        Files.writeString(
+                north.terminal.dir().resolve("token"),
+                south.token("daily --may route --daily %s=2.57 --zone UTC".formatted(south.asset)));
 
         JsonNode answer = gateway.signed(
                         BULK + "?wait=120",

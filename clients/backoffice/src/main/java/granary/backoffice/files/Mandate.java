@@ -1,7 +1,7 @@
 package granary.backoffice.files;
 
 import granary.client.answer.Answer;
-import granary.protocol.keys.Charge;
+import granary.protocol.keys.Claim;
 import granary.protocol.transaction.AssetId;
 import granary.protocol.transaction.TransactionId;
 import granary.protocol.transaction.TransactionKey;
@@ -26,9 +26,9 @@ public interface Mandate {
     /** Counts a payment that is about to be signed against the sender's limits. */
     default void spend(long account, AssetId asset, BigDecimal amount) {}
 
-    /** Returns what a payment's claim must charge. The amount has exactly its asset's scale. */
-    default List<Charge> chargesFor(AssetId asset, BigDecimal amount, TransactionId id) {
-        return List.of();
+    /** Returns a payment's claim as the sender's limits need it. The amount has exactly its asset's scale. */
+    default Claim charge(Claim claim, AssetId asset, BigDecimal amount, TransactionId id) {
+        return claim;
     }
 
     /** Notes that an enquiry is about to hold the statuses of that many payments in memory. */

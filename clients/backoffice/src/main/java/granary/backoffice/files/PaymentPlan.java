@@ -250,8 +250,13 @@ final class PaymentPlan {
         return pay.route
                 .map(route -> router.through(route, direct))
                 .orElse(direct)
-                .withClaim(attempt.claim(index, names.payment(payable.transfer(), pay.asked), pay.guards, Bytes.EMPTY)
-                        .withCharges(payer.mandate().chargesFor(payable.asset(), payable.amount(), direct.id())));
+                .withClaim(payer.mandate()
+                        .charge(
+                                attempt.claim(
+                                        index, names.payment(payable.transfer(), pay.asked), pay.guards, Bytes.EMPTY),
+                                payable.asset(),
+                                payable.amount(),
+                                direct.id()));
     }
 
     /**

@@ -1,5 +1,6 @@
 package granary.gateway.access;
 
+import granary.runtime.disk.TimedFiles;
 import java.io.File;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -26,10 +27,10 @@ public final class DiskReserve {
     /** A file system that tells no size, or cannot be asked, is not thereby full. Its writes will show whether it is. */
     public static DiskReserve of(Path folder) {
         File file = folder.toFile();
-        return new DiskReserve(() -> {
+        return new DiskReserve(() -> TimedFiles.read("free space", folder, () -> {
             long free = file.getUsableSpace();
             return free == 0 && file.getTotalSpace() == 0 ? Long.MAX_VALUE : free;
-        });
+        }));
     }
 
     public boolean isUsedUp() {

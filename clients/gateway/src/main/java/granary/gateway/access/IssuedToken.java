@@ -30,6 +30,7 @@ public record IssuedToken(
         Optional<Instant> expires,
         Optional<Instant> revoked) {
     private static final String UNLIMITED = "unlimited";
+    private static final String LIMITED = "limited";
 
     public boolean isValidAt(Instant now) {
         return revoked.isEmpty() && expires.map(now::isBefore).orElse(true);
@@ -47,7 +48,8 @@ public record IssuedToken(
         if (!grant.daily().isEmpty()) {
             json.put("zone", grant.zone().getId());
         }
-        return json.put("made", made.toString())
+        return json.put(LIMITED, grant.isLimited())
+                .put("made", made.toString())
                 .put("expires", expires.map(Instant::toString).orElse(null))
                 .put("revoked", revoked.map(Instant::toString).orElse(null));
     }
@@ -71,7 +73,9 @@ public record IssuedToken(
                 daily,
                 daily.isEmpty()
                         ? ZoneOffset.UTC
-                        : ZoneId.of(json.required("zone").stringValue()));
+                        : ZoneId.of(json.required("zone").stringValue()),
+                // Until release 0.6 an expiry made no token a limited one, and a file did not say.
+                json.has(LIMITED) && json.get(LIMITED).booleanValue());
         return new IssuedToken(
                 name,
                 json.required("sha256").stringValue(),

@@ -3,8 +3,10 @@ package granary.gateway.access;
 import granary.client.keys.PaymentKeys;
 import granary.client.trade.TradeException;
 import granary.protocol.crypto.SignerUnavailableException;
+import granary.runtime.disk.TimedFiles;
 import granary.runtime.monitor.ThrottledLog;
 import java.time.Duration;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -21,27 +23,35 @@ public final class RevocationKeeper {
     private final TokenStore tokens;
     private final OperatorToken operator;
     private final Revocations revocations;
+    private final TimedFiles files;
 
-    public RevocationKeeper(TokenStore tokens, OperatorToken operator, Revocations revocations) {
+    public RevocationKeeper(TokenStore tokens, OperatorToken operator, Revocations revocations, TimedFiles files) {
+        this.files = files;
         this.tokens = tokens;
         this.operator = operator;
         this.revocations = revocations;
     }
 
-    /** Runs until the thread is interrupted. */
+    /** Runs until the thread is interrupted. It writes files, so that must be a real thread. */
     public void run() throws InterruptedException {
         while (true) {
-            attempt(() -> tokens.retired().forEach(sha256 -> {
+            attempt(() -> read(".", tokens::retired).forEach(sha256 -> {
                 var _ = revocations.revoke(sha256, PaymentKeys.within(PATIENCE));
                 if (revocations.isKnownRevoked(sha256)) {
                     tokens.forgetRetired(sha256);
                 }
             }));
             attempt(this::checkOperator);
-            attempt(() -> tokens.names()
-                    .forEach(name -> attempt(() -> tokens.find(name).ifPresent(this::check))));
+            attempt(() -> read("", tokens::names)
+                    .forEach(name ->
+                            attempt(() -> read(name, () -> tokens.find(name)).ifPresent(this::check))));
             Thread.sleep(PERIOD);
         }
+    }
+
+    /** This is how the gateway learns that the volume hangs, even when no request comes. */
+    private <T> T read(String name, Supplier<T> work) {
+        return files.within(() -> PATIENCE, () -> TimedFiles.read("list of tokens", name, work));
     }
 
     private void checkOperator() {

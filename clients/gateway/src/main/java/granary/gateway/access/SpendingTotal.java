@@ -8,6 +8,8 @@ import granary.protocol.transaction.TransactionBody;
 import java.math.BigDecimal;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.LongFunction;
+import java.util.function.ObjLongConsumer;
 
 /**
  * Adds up the amounts that one request would move, and checks it against its token's rights and limits before anything is
@@ -25,8 +27,10 @@ public final class SpendingTotal {
      * Checks every operation, whoever seems to sign for it. A signature covers the whole body, one key can govern many
      * accounts, and a draft's proofs of who has which keys may be old. So the check relies only on what never changes:
      * an account's asset, an asset's scale and a hold's terms.
+     *
+     * @return what the body moves, if the token has limits
      */
-    public void add(TransactionBody body, ProofBundle proofBundle) {
+    public Map<AssetId, BigDecimal> add(TransactionBody body, ProofBundle proofBundle) {
         for (Operation operation : body.operations()) {
             grant.require(OperationRights.neededFor(operation));
             if (operation instanceof Operation.ReleaseHold
@@ -39,29 +43,34 @@ public final class SpendingTotal {
             }
         }
         if (!grant.isLimited()) {
-            return;
+            return Map.of();
         }
+        if (!grant.coversEveryAccount()) {
+            Signatories.of(body, proofBundle).requireCoveredBy(grant);
+        }
+        var moved = new HashMap<AssetId, BigDecimal>();
+        ObjLongConsumer<AssetId> moving = (asset, minorUnits) ->
+                moved.merge(asset, BigDecimal.valueOf(minorUnits, proofBundle.scale(asset)), BigDecimal::add);
+        LongFunction<AssetId> assetOf = number -> proofBundle.account(number).asset();
         for (Operation operation : body.operations()) {
             switch (operation) {
-                case Operation.Transfer(long from, var _, long amount) -> add(from, from, amount, proofBundle);
-                case Operation.Return back -> add(back.from(), back.from(), back.amount(), proofBundle);
+                case Operation.Transfer(long from, var _, long amount) -> moving.accept(assetOf.apply(from), amount);
+                case Operation.Return back -> moving.accept(assetOf.apply(back.from()), back.amount());
                 case Operation.PlaceHold terms -> {
                     requireNotForMember(body, terms, proofBundle);
-                    add(terms.from(), terms.from(), terms.amount(), proofBundle);
+                    moving.accept(assetOf.apply(terms.from()), terms.amount());
                 }
-                case Operation.PostHold(HoldId hold, long amount) -> {
-                    Operation.PlaceHold terms = proofBundle.hold(hold).terms();
-                    add(terms.poster(), terms.from(), amount, proofBundle);
-                }
+                case Operation.PostHold(HoldId hold, long amount) ->
+                    moving.accept(assetOf.apply(proofBundle.hold(hold).terms().from()), amount);
                 case Operation.ReleaseHold(HoldId hold) -> {
                     Operation.PlaceHold terms = proofBundle.hold(hold).terms();
                     requireNotForMember(body, terms, proofBundle);
-                    add(terms.releaser(), terms.from(), terms.amount(), proofBundle);
+                    moving.accept(assetOf.apply(terms.from()), terms.amount());
                 }
                 case Operation.Clear _ ->
                     throw new NotGrantedException("a token with limits may not have a clearing signed");
-                case Operation.Issue issue -> add(issue.to(), issue.asset(), issue.amount(), proofBundle);
-                case Operation.Redeem redeem -> add(redeem.from(), redeem.asset(), redeem.amount(), proofBundle);
+                case Operation.Issue issue -> moving.accept(issue.asset(), issue.amount());
+                case Operation.Redeem redeem -> moving.accept(redeem.asset(), redeem.amount());
                 case Operation.DefineAsset _,
                         Operation.OpenAccount _,
                         Operation.SetStatus _,
@@ -69,22 +78,28 @@ public final class SpendingTotal {
                         Operation.IssuerControl _ -> {}
             }
         }
-        grant.requireAccount(body.origin());
+        moved.forEach(this::count);
+        return moved;
     }
 
     /** Counts an amount that moves by the signature of that account. The amount must be above zero. */
-    public void add(long signer, AssetId asset, BigDecimal amount) {
+    public Map<AssetId, BigDecimal> add(long signer, AssetId asset, BigDecimal amount) {
         grant.requireAccount(signer);
         if (!grant.isLimited()) {
-            return;
+            return Map.of();
         }
+        count(asset, amount);
+        return Map.of(asset, amount);
+    }
+
+    private void count(AssetId asset, BigDecimal amount) {
         if (!grant.daily().isEmpty()) {
             var _ = DailyLimits.limitIn(grant.daily(), asset);
         }
-        BigDecimal total = totals.merge(asset, amount, BigDecimal::add);
         if (grant.ceilings().isEmpty()) {
             return;
         }
+        BigDecimal total = totals.merge(asset, amount, BigDecimal::add);
         BigDecimal ceiling = grant.ceilings().get(asset);
         if (ceiling == null) {
             throw new NotGrantedException("this token has ceilings, and none for " + asset + ", so it may move none");
@@ -95,24 +110,11 @@ public final class SpendingTotal {
         }
     }
 
-    /** Returns what has been counted for a token with limits. Whoever signs must have its daily limits charged with that. */
-    public Map<AssetId, BigDecimal> totals() {
-        return Map.copyOf(totals);
-    }
-
     /** The member's signature would take one of the places that are kept for it, or get past a freeze of the releaser. */
     private static void requireNotForMember(TransactionBody body, Operation.PlaceHold terms, ProofBundle proofBundle) {
         int member = proofBundle.account(terms.from()).member();
         if (body.signers().contains(proofBundle.epoch().members().get(member).clientKey())) {
             throw new NotGrantedException("a token with limits may not have a member sign for a hold");
         }
-    }
-
-    private void add(long signer, long holder, long minorUnits, ProofBundle proofBundle) {
-        add(signer, proofBundle.account(holder).asset(), minorUnits, proofBundle);
-    }
-
-    private void add(long signer, AssetId asset, long minorUnits, ProofBundle proofBundle) {
-        add(signer, asset, BigDecimal.valueOf(minorUnits, proofBundle.scale(asset)));
     }
 }

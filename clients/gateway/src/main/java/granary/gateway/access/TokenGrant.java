@@ -31,24 +31,36 @@ import java.util.stream.Stream;
  * @param ceilings the most of each asset that one request may move, or empty for any amount of any asset
  * @param daily the same for all the requests of one day of ledger time
  * @param zone where that day runs from midnight to midnight
+ * @param isLimited is true if it has any of those limits, and may be for a token that only expires
  */
 public record TokenGrant(
         Set<Permission> rights,
         Set<Long> accounts,
         Map<AssetId, BigDecimal> ceilings,
         Map<AssetId, BigDecimal> daily,
-        ZoneId zone) {
+        ZoneId zone,
+        boolean isLimited) {
     public TokenGrant {
         accounts = Set.copyOf(accounts);
         ceilings = Map.copyOf(ceilings);
         daily = Map.copyOf(daily);
-        rights = partsOf(rights, !accounts.isEmpty() || !ceilings.isEmpty() || !daily.isEmpty());
+        isLimited |= !accounts.isEmpty() || !ceilings.isEmpty() || !daily.isEmpty();
+        rights = partsOf(rights, isLimited);
         MalformedException.require(
                 accounts.isEmpty() || rights.stream().allMatch(right -> right.compareTo(Permission.PAY) <= 0),
                 "a token for certain accounts may not open, freeze, issue or rekey");
         MalformedException.require(
-                (ceilings.isEmpty() && daily.isEmpty()) || !rights.contains(Permission.REKEY),
-                "a token with limits may not rekey, since keys of its own would have none");
+                !isLimited || !rights.contains(Permission.REKEY),
+                "a token with limits may not rekey, since keys of its own would have none, and would never expire. Say --unlimited, with --expires if you wish");
+    }
+
+    public TokenGrant(
+            Set<Permission> rights,
+            Set<Long> accounts,
+            Map<AssetId, BigDecimal> ceilings,
+            Map<AssetId, BigDecimal> daily,
+            ZoneId zone) {
+        this(rights, accounts, ceilings, daily, zone, false);
     }
 
     /** Makes a grant without daily limits. */
@@ -90,8 +102,8 @@ public record TokenGrant(
                 ",");
     }
 
-    public boolean isLimited() {
-        return !accounts.isEmpty() || !ceilings.isEmpty() || !daily.isEmpty();
+    public boolean coversEveryAccount() {
+        return accounts.isEmpty();
     }
 
     public boolean covers(long account) {

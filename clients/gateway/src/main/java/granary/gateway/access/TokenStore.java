@@ -5,6 +5,7 @@ import granary.runtime.KeyFile;
 import granary.runtime.SetupException;
 import granary.runtime.disk.AtomicFile;
 import granary.runtime.disk.Folders;
+import granary.runtime.disk.TimedFiles;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.FileAlreadyExistsException;
@@ -142,8 +143,16 @@ public record TokenStore(Path folder, Optional<Path> shared) {
     Optional<IssuedToken> recordOf(String token) {
         Matcher parts = TOKEN.matcher(token);
         return parts.matches()
-                ? find(parts.group(1)).filter(issued -> issued.sha256().equals(sha256(token)))
+                ? standingOf(parts.group(1)).filter(issued -> issued.sha256().equals(sha256(token)))
                 : Optional.empty();
+    }
+
+    /** Reads a token within this thread's bound, if it has one. A token that is retired counts as revoked. */
+    private Optional<IssuedToken> standingOf(String name) {
+        return TimedFiles.read(
+                "tokens",
+                name,
+                () -> find(name).map(token -> isRetired(token.sha256()) ? token.revokedAt(now()) : token));
     }
 
     /** A token is 256 random bits, so a slow hash would add nothing, and comparing digests gives nothing away. */

@@ -19,11 +19,13 @@ import granary.protocol.keys.KeyLog;
 import granary.protocol.message.ChainMessage.Tip;
 import granary.protocol.register.LeafRange;
 import granary.protocol.state.Seal;
+import granary.runtime.disk.TimedFiles;
 import granary.runtime.metrics.Exposition;
 import granary.runtime.metrics.ProcessMetrics;
 import granary.runtime.monitor.Release;
 import io.javalin.config.RoutesConfig;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -41,6 +43,7 @@ import tools.jackson.databind.node.ObjectNode;
 public record AboutRoutes(
         GatewayServices services,
         Path genesisFile,
+        TimedFiles files,
         Optional<Instant> certificateExpires,
         GatewayReadiness readiness,
         GatewayReadiness payerReadiness,
@@ -121,6 +124,12 @@ public record AboutRoutes(
     }
 
     private Optional<String> obstacleToPaying() {
+        return files.hanging()
+                .map(kind -> "the disk with the " + kind + " hangs")
+                .or(this::obstacleOfLedger);
+    }
+
+    private Optional<String> obstacleOfLedger() {
         KeyProgress progress = keys.progress();
         if (!progress.ready()) {
             return revocations.obstacle().or(() -> Optional.of(KeyReadiness.explain(progress)));
@@ -213,8 +222,14 @@ public record AboutRoutes(
         call.context().contentType(Exposition.CONTENT_TYPE).result(page.toString());
     }
 
-    private void genesis(ApiCall call) throws IOException {
-        call.context().contentType("application/json").result(Files.readAllBytes(genesisFile));
+    private void genesis(ApiCall call) {
+        call.context().contentType("application/json").result(TimedFiles.<byte[]>read("genesis", genesisFile, () -> {
+            try {
+                return Files.readAllBytes(genesisFile);
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }));
     }
 
     /** Another replica may have shown the caller a proof of an epoch that this one has yet to hear of. */

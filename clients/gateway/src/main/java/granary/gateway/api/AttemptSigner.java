@@ -75,7 +75,7 @@ final class AttemptSigner {
      * Signs a bulk, or its first lot, in the attempt that is to open it, and throws its first mistake. Its items are unused in that
      * attempt's view, since none is sent before the opening has been saved.
      */
-    List<Transaction> whole(Attempt opening, List<PaymentKey> items) {
+    SortedMap<Integer, Transaction> whole(Attempt opening, List<PaymentKey> items) {
         var stamps = new TreeMap<Integer, PaymentRequest.Stamp>();
         items.forEach(item -> stamps.put(stamps.size(), stamp(opening, item)));
         return payments(opening, stamps, Optional.empty());
@@ -107,13 +107,14 @@ final class AttemptSigner {
         }
         var signed = new ArrayList<Transaction>();
         if (!stamps.isEmpty()) {
-            signed.addAll(payments(attempt, stamps, routes.map(taken -> begun(attempt, taken, noting))));
+            signed.addAll(payments(attempt, stamps, routes.map(taken -> begun(attempt, taken, noting)))
+                    .values());
         }
         signed.addAll(attempt.signNotes(notes));
         return signed;
     }
 
-    private List<Transaction> payments(
+    private SortedMap<Integer, Transaction> payments(
             Attempt attempt, SortedMap<Integer, PaymentRequest.Stamp> stamps, Optional<PaymentRequest.Begun> begun) {
         // The gateway's clock may be slow, and the view is old after a halt.
         long nowMillis = Math.max(attempt.view().timeMillis(), System.currentTimeMillis());
@@ -130,7 +131,7 @@ final class AttemptSigner {
                 .holdSigned(lastSigned.values().stream()
                         .mapToLong(each -> MemoryCosts.ofSigned(each.bytes().length()))
                         .sum());
-        return List.copyOf(signed.values());
+        return signed;
     }
 
     private PaymentRequest.Begun begun(Attempt attempt, BulkRoutes routes, BiConsumer<Integer, Note> noting) {

@@ -8,7 +8,6 @@ import granary.client.interbank.RouteTable;
 import granary.client.sign.Wallet;
 import granary.client.trade.ProofBundle;
 import granary.client.trade.TradeException;
-import granary.gateway.access.SpendingTotal;
 import granary.gateway.http.ApiCall;
 import granary.gateway.http.ErrorMapper;
 import granary.gateway.http.Json;
@@ -21,8 +20,8 @@ import granary.gateway.http.RouteGroup;
 import granary.protocol.codec.LayoutReader;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.crypto.PublicKey;
+import granary.protocol.crypto.Signature;
 import granary.protocol.crypto.SignerUnavailableException;
-import granary.protocol.transaction.AssetId;
 import granary.protocol.transaction.Authorisation;
 import granary.protocol.transaction.TransactionBody;
 import granary.protocol.transaction.TransactionKey;
@@ -34,7 +33,6 @@ import java.util.Base64;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.BooleanNode;
@@ -77,18 +75,25 @@ public record CorrespondentRoutes(
                 proofBundle,
                 wallet,
                 PublicKey.of(ApiCall.hex32("key", fields.text("key"))));
-        var spending = new SpendingTotal(call.grant());
+        var gate = new PaymentGate(services, call);
         var keys = new ArrayList<TransactionKey>();
-        var moved = new HashMap<TransactionKey, Map<AssetId, BigDecimal>>();
+        var payments = new HashMap<TransactionBody, PaymentGate.Admitted>();
         for (TransactionBody body : bodies) {
             Route route = signer.routeOf(body);
             call.grant().requireAccount(route.out());
             signer.admit(body, System.currentTimeMillis());
             BigDecimal amount = BigDecimal.valueOf(Route.paymentIn(body).amount(), proofBundle.scale(route.to()));
-            spending.add(route.out(), route.to(), amount);
+            payments.put(body, gate.admit(route.out(), route.to(), amount));
             keys.add(new TransactionKey(body.origin(), body.id(), body.hash()));
-            moved.put(keys.getLast(), Map.of(route.to(), amount));
         }
+        Signature signature = gate.charge(payments, () -> {
+            log(call, keys);
+            return signer.sign();
+        });
+        call.answer(Json.object().put("signature", HexFormat.of().formatHex(signature.encode())));
+    }
+
+    private void log(ApiCall call, List<TransactionKey> keys) {
         String caller = call.callerName();
         call.logRouteSignature(keys, lineBytes -> {
             if (!allowances.tryCharge(caller, keys, lineBytes, key -> runs(caller, key))) {
@@ -96,10 +101,6 @@ public record CorrespondentRoutes(
                         + " It gets more as they do, and within five minutes");
             }
         });
-        String signature = HexFormat.of().formatHex(signer.sign().encode());
-        var charges = new SignatureCharges(services, services.dailyLimits(call), moved);
-        charges.charge(call).ifPresent(use -> charges.giveBackUnpaid(caller, use));
-        call.answer(Json.object().put("signature", signature));
     }
 
     /** The payer takes a refusal for the owner's decision, which a damaged file is not. */

@@ -5,8 +5,7 @@ import granary.client.trade.Draft;
 import granary.client.trade.DraftSummary;
 import granary.client.trade.OperationJson;
 import granary.client.trade.ProofBundle;
-import granary.gateway.access.ConsentRight;
-import granary.gateway.access.SpendingTotal;
+import granary.gateway.access.Permission;
 import granary.gateway.access.TokenGrant;
 import granary.gateway.http.ApiCall;
 import granary.gateway.http.Json;
@@ -25,7 +24,6 @@ import io.javalin.config.RoutesConfig;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -63,8 +61,12 @@ public record DraftRoutes(GatewayServices services, Wallet wallet) implements Ro
                 .seal()
                 .attestation()
                 .timeMillis();
-        TransactionId id = chosen.orElseGet(
-                () -> Draft.idClosingBy(services.genesis(), nowMillis, deadline.orElse(Long.MAX_VALUE)));
+        // Unless it is told otherwise, it makes a draft that this very token can sign.
+        long latestMillis = call.grant().rights().stream().anyMatch(Permission::signs)
+                ? Math.max(nowMillis + 1, new PaymentGate(services, call).latestClose(nowMillis))
+                : Long.MAX_VALUE;
+        TransactionId id =
+                chosen.orElseGet(() -> Draft.idClosingBy(services.genesis(), nowMillis, deadline.orElse(latestMillis)));
         if (id.closesMillis(services.genesis().timing()) < nowMillis) {
             throw Problem.BAD_REQUEST.because("a window that opens then has closed already");
         }
@@ -84,18 +86,16 @@ public record DraftRoutes(GatewayServices services, Wallet wallet) implements Ro
 
     private void sign(ApiCall call) {
         Draft draft = draftIn(call);
-        var spending = new SpendingTotal(call.grant());
-        spending.add(draft.body(), draft.proofBundle());
+        var gate = new PaymentGate(services, call);
         List<Signer> signers = draft.signersIn(wallet);
+        PaymentGate.Admitted admitted = gate.admit(draft, signers, services.proofBundle(call));
         if (signers.isEmpty()) {
             throw Problem.NOT_A_SIGNER.because("the gateway holds none of the keys that this draft names");
         }
-        ConsentRight.require(call.grant(), draft.body(), signers, services.proofBundle(call));
-        call.logSignatures(draft.keys());
-        Draft signed = draft.signedBy(signers);
-        var _ = new SignatureCharges(services, services.dailyLimits(call), Map.of(draft.key(), spending.totals()))
-                .charge(call);
-        explain(call, signed);
+        explain(call, gate.charge(admitted, draft, () -> {
+            call.logSignatures(draft.keys());
+            return draft.signedBy(signers);
+        }));
     }
 
     /**

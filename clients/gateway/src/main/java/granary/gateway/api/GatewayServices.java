@@ -29,7 +29,8 @@ public record GatewayServices(
         RequestKeys requestKeys,
         Receipts receipts,
         FreshReads reads,
-        OutcomeLookups outcomes) {
+        OutcomeLookups outcomes,
+        SignatureCharges charges) {
     public Genesis genesis() {
         return epoch().genesis();
     }
@@ -61,7 +62,7 @@ public record GatewayServices(
     }
 
     DailyLimits dailyLimits(ApiCall call) {
-        return call.dailyLimits(genesis().timing());
+        return DailyLimits.of(call.caller().sha256(), call.grant(), genesis().timing());
     }
 
     int memberNumbered(long number) {

@@ -20,10 +20,13 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
+import java.util.stream.Gatherers;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Tells a caller what became of a key. Keys are shared by all tokens, so the transactions may be another caller's. */
 record KeyReport(GatewayServices services, ApiCall call, KeyVoucher voucher) {
+    private static final int CHECKED_AT_ONCE = 256;
+
     KeyReport(GatewayServices services, ApiCall call, Supplier<IdempotencyKey> key) {
         this(services, call, new KeyVoucher(services, call, key));
     }
@@ -49,8 +52,9 @@ record KeyReport(GatewayServices services, ApiCall call, KeyVoucher voucher) {
         }
     }
 
-    void answerBulk(List<KeyOutcome> outcomes, boolean withProofs) throws InterruptedException, TimeoutException {
-        Map<TransactionKey, Receipts.Proven> proofs = show(outcomes, withProofs);
+    void answerBulk(RequestState state, boolean withProofs) throws InterruptedException, TimeoutException {
+        List<KeyOutcome> outcomes = state.outcomes();
+        Map<TransactionKey, Receipts.Proven> proofs = show(state, withProofs);
         outcomes.forEach(outcome -> call.count(KeyJson.wordFor(outcome)));
         ObjectNode json = KeyJson.bulk(outcomes, each -> withProofs ? withProof(each, proofs) : brief(each, proofs));
         if (outcomes.stream().anyMatch(KeyOutcome.Unknown.class::isInstance)) {
@@ -78,9 +82,8 @@ record KeyReport(GatewayServices services, ApiCall call, KeyVoucher voucher) {
                                                 + " Send that very request to get its outcome, or look for the id in the feed"));
             }
             case RequestState.Bulk bulk -> {
-                bulk.opening().payers().forEach(call.grant()::requireAccount);
                 call.share().hold(MemoryCosts.ENTRY_BYTES * bulk.outcomes().size());
-                var _ = show(bulk.outcomes(), false);
+                var _ = show(bulk, false);
                 yield KeyJson.ofBulk(bulk.outcomes());
             }
             case RequestState.Single(KeyOutcome outcome) -> {
@@ -97,17 +100,38 @@ record KeyReport(GatewayServices services, ApiCall call, KeyVoucher voucher) {
         };
     }
 
+    private Map<TransactionKey, Receipts.Proven> show(RequestState state, boolean withProofs)
+            throws InterruptedException, TimeoutException {
+        if (state instanceof RequestState.Bulk bulk && new PaymentGate(services, call).requireMaySee(bulk.opening())) {
+            for (List<KeyOutcome> some : bulk.outcomes().stream()
+                    .gather(Gatherers.windowFixed(CHECKED_AT_ONCE))
+                    .toList()) {
+                var _ = show(some, true);
+            }
+        }
+        return show(state.outcomes(), withProofs);
+    }
+
     /** Checks the token, raises the floor, and returns the proofs. Only its proof tells whether a conflict was ordered. */
     private Map<TransactionKey, Receipts.Proven> show(List<KeyOutcome> outcomes, boolean withProofs)
             throws InterruptedException, TimeoutException {
         outcomes.forEach(outcome -> outcome.key().ifPresent(key -> call.grant().requireAccount(key.origin())));
-        return services.receipts()
+        Map<TransactionKey, Receipts.Proven> proofs = services.receipts()
                 .of(
                         outcomes.stream()
                                 .filter(outcome -> withProofs
                                         || (outcome instanceof KeyOutcome.Ran ran && ran.outcome() == Outcome.CONFLICT))
                                 .toList(),
                         call::timeLeft);
+        // What this request has sent itself, the gate has admitted.
+        new PaymentGate(services, call)
+                .requireMaySee(outcomes.stream()
+                        .filter(outcome -> outcome instanceof KeyOutcome.Ran ran
+                                && ran.own().isEmpty())
+                        .flatMap(outcome ->
+                                outcome.key().map(proofs::get).flatMap(Receipts.Proven::transaction).stream())
+                        .toList());
+        return proofs;
     }
 
     private void answerUnknown(ObjectNode json) {

@@ -1,6 +1,5 @@
 package granary.gateway.api;
 
-import granary.gateway.access.Permission;
 import granary.gateway.http.ApiCall;
 import granary.gateway.http.IdempotencyKey;
 import granary.gateway.http.MemoryCosts;
@@ -21,14 +20,10 @@ import tools.jackson.databind.node.ObjectNode;
 public record KeyRoutes(GatewayServices services) implements RouteGroup {
     private static final String KEY = "key";
 
-    private record TokenCanceller(ApiCall call) implements RequestKeys.Canceller {
+    private record TokenCanceller(ApiCall call, PaymentGate gate) implements RequestKeys.Canceller {
         @Override
         public void requireMayCancel(BulkOpening bulk) {
-            call.grant().require(Permission.PAY);
-            if (bulk.payers().isEmpty()) {
-                call.grant().requireEveryAccount();
-            }
-            bulk.payers().forEach(call.grant()::requireAccount);
+            gate.requireMayCancel(bulk);
             call.share().hold(MemoryCosts.ofPayments(bulk.count(), 0));
         }
 
@@ -67,7 +62,8 @@ public record KeyRoutes(GatewayServices services) implements RouteGroup {
 
     private void cancel(ApiCall call) throws InterruptedException, TimeoutException {
         IdempotencyKey key = keyOf(call);
-        RequestState state = services.requestKeys().cancel(key, call::timeLeft, new TokenCanceller(call));
+        RequestState state = services.requestKeys()
+                .cancel(key, call::timeLeft, new TokenCanceller(call, new PaymentGate(services, call)));
         ObjectNode json = new KeyReport(services, call, () -> key).describe(state);
         if (!state.isSpentUnrun()) {
             throw Problem.KEY_USED

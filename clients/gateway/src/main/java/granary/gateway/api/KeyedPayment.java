@@ -23,8 +23,10 @@ import granary.protocol.keys.PaymentKey;
 import granary.protocol.keys.log.KeyUse;
 import granary.protocol.transaction.Transaction;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeoutException;
+import java.util.stream.IntStream;
 
 /**
  * Takes one request to its key's one outcome, by the rules of {@link granary.gateway.keys}. It says nothing final that a
@@ -39,8 +41,8 @@ final class KeyedPayment {
     private final boolean bulk;
     private final AttemptSigner signer;
 
-    /** A bulk's transfers, as they were signed along with its opening, until they are sent. */
-    private List<Transaction> unsent = List.of();
+    /** A bulk's transfers or its first lot, by their places, as they were signed along with its opening, until they are sent. */
+    private Map<Integer, Transaction> unsent = Map.of();
 
     KeyedPayment(
             GatewayServices services,
@@ -86,7 +88,7 @@ final class KeyedPayment {
         }
         if (own.isEmpty()) {
             // Another gateway's opening may have won, with routes that these transfers do not take.
-            unsent = List.of();
+            unsent = Map.of();
         }
         return new RequestState.Bulk(opening.get(), payItems(use, opening.get()));
     }
@@ -122,7 +124,7 @@ final class KeyedPayment {
     private KeyAnswer claim(KeyChain chain, KeyView view) {
         for (int index = chain.endIn(view).index(); ; index++) {
             PaymentKey link = chain.link(index);
-            unsent = List.of();
+            unsent = Map.of();
             KeyAnswer answer = keys.log()
                     .use(List.of(link), call::timeLeft, attempt -> attempt(attempt, link))
                     .getFirst();
@@ -133,39 +135,36 @@ final class KeyedPayment {
     }
 
     private List<Transaction> attempt(Attempt attempt, PaymentKey key) {
-        unsent = List.of();
-        List<Transaction> signed;
+        unsent = Map.of();
         if (!bulk) {
-            signed = signer.single(attempt, key);
+            return signer.logged(signer.single(attempt, key));
         } else if (signer.hasLapsed(attempt)) {
-            signed = signer.note(attempt, List.of(), new Note.Lapsed());
-        } else {
-            signed = signer.whole(attempt, keys.names().items(key, fingerprint, request.size()));
+            return signer.logged(signer.note(attempt, List.of(), new Note.Lapsed()));
         }
-        if (!bulk || signed.getFirst().body().isNote()) {
-            return signer.logged(signed);
-        }
-        if (signed.size() == request.size()) {
-            unsent = signer.logged(signed);
-        } else {
-            // Only a first lot was signed, as a check. The lots are signed anew once the bulk has begun.
-            call.admitNote();
-        }
+        Map<Integer, Transaction> signed = signer.whole(attempt, keys.names().items(key, fingerprint, request.size()));
+        var _ = signer.logged(List.copyOf(signed.values()));
+        unsent = signed;
         return signer.note(
                 attempt,
                 new BulkRoutes(keys.names(), key).guardsFor(request.routesTaken()),
-                BulkOpening.of(request.size(), request.payers()).note());
+                request.opening().note());
     }
 
     private List<KeyOutcome> payItems(KeyUse use, BulkOpening opening) {
         List<PaymentKey> items = keys.itemsOf(use, opening);
         var routes = new BulkRoutes(keys.names(), use.keys().getFirst());
         List<KeyAnswer> answers = keys.log().use(items, call::timeLeft, attempt -> {
-            List<Transaction> ready = unsent;
-            unsent = List.of();
-            return ready.isEmpty() || signer.hasLapsed(attempt)
-                    ? signer.logged(signer.rest(attempt, items, routes))
-                    : attempt.open().stream().map(ready::get).toList();
+            Map<Integer, Transaction> ready = unsent;
+            unsent = Map.of();
+            if (attempt.open().stream().noneMatch(ready::containsKey) || signer.hasLapsed(attempt)) {
+                return signer.logged(signer.rest(attempt, items, routes));
+            }
+            // A route's owner has counted these against its limit, so they are not signed again.
+            attempt.open().stream().filter(place -> !ready.containsKey(place)).forEach(attempt::defer);
+            return attempt.open().stream()
+                    .filter(ready::containsKey)
+                    .map(ready::get)
+                    .toList();
         });
         signer.lacks().forEach((place, lack) -> {
             if (answers.get(place) instanceof KeyAnswer.Unknown) {
@@ -181,9 +180,10 @@ final class KeyedPayment {
     private RequestState unknown(KeyAnswer.Unknown answer) {
         if (!unsent.isEmpty()) {
             return new RequestState.Bulk(
-                    BulkOpening.of(request.size(), request.payers()),
-                    unsent.stream()
-                            .<KeyOutcome>map(transfer -> new KeyOutcome.Unknown(Optional.of(transfer)))
+                    request.opening(),
+                    IntStream.range(0, request.size())
+                            .<KeyOutcome>mapToObj(
+                                    place -> new KeyOutcome.Unknown(Optional.ofNullable(unsent.get(place))))
                             .toList());
         } else if (answer.attempt().filter(sent -> !sent.body().isNote()).isPresent()) {
             return new RequestState.Single(KeyOutcome.of(answer));

@@ -3,34 +3,39 @@ package granary.gateway.api;
 import granary.client.keys.TimedSigning;
 import granary.client.sign.SharedSigning;
 import granary.client.trade.ProofBundle;
-import granary.gateway.access.SpendingTotal;
+import granary.gateway.access.Signatories;
+import granary.gateway.access.TokenGrant;
 import granary.gateway.http.ApiCall;
 import granary.gateway.http.ErrorMapper;
 import granary.gateway.http.Problem;
 import granary.gateway.http.ProblemException;
 import granary.gateway.http.RequestFields;
+import granary.gateway.keys.BulkOpening;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.crypto.PublicKey;
 import granary.protocol.crypto.Signer;
 import granary.protocol.register.Account;
 import granary.protocol.register.Hold;
 import granary.protocol.register.RecordKey;
+import granary.protocol.state.Entry;
 import granary.protocol.transaction.Authorisation;
 import granary.protocol.transaction.HoldId;
+import granary.protocol.transaction.NetPosition;
 import granary.protocol.transaction.Origins;
 import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionBody;
 import granary.protocol.transaction.TransactionId;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
@@ -43,12 +48,16 @@ final class OperationsBulk implements PaymentRequest {
     private final SigningMeans means;
     private final ApiCall call;
     private final List<OperationsOrder> orders;
-    private Set<Long> origins = Set.of();
+    private final List<Signatories> signatories = new ArrayList<>();
+
+    /** What the ledger has of all that some transactions name. */
+    private record Named(ProofBundle records, BulkCheck check) {}
 
     OperationsBulk(SigningMeans means, ApiCall call, JsonNode transactions) {
         this.means = means;
         this.call = call;
-        orders = BulkItems.read(TRANSACTIONS, transactions, OperationsBulk::orderIn, OperationsOrder::labels);
+        orders = BulkItems.read(
+                TRANSACTIONS, transactions, json -> orderIn(json, call.grant()), OperationsOrder::labels);
     }
 
     @Override
@@ -56,10 +65,12 @@ final class OperationsBulk implements PaymentRequest {
         return orders.size();
     }
 
-    /** Only the ledger tells who signs an issue or a post, so these are the origins of what was signed last. */
     @Override
-    public Set<Long> payers() {
-        return origins;
+    public BulkOpening opening() {
+        return BulkOpening.of(
+                size(),
+                Signatories.ofAll(signatories),
+                signatories.stream().allMatch(each -> each.origins().size() == 1));
     }
 
     @Override
@@ -69,22 +80,25 @@ final class OperationsBulk implements PaymentRequest {
 
     @Override
     public SortedMap<Integer, Transaction> sign(SortedMap<Integer, Stamp> stamps, Optional<Begun> begun) {
-        ProofBundle records =
-                recordsFor(stamps.keySet().stream().map(orders::get).toList());
-        var spending = new SpendingTotal(call.grant());
+        Named named = read(stamps.keySet().stream().map(orders::get).toList(), begun.isEmpty());
+        var gate = new PaymentGate(means.services(), call);
+        signatories.clear();
         var bodies = new TreeMap<Integer, TransactionBody>();
         var signers = new HashMap<List<PublicKey>, List<Signer>>();
         stamps.forEach((place, stamp) -> {
             try {
-                OperationsOrder.Allowed allowed = orders.get(place).check(means, call, records, stamp);
-                spending.add(allowed.body(), records);
+                OperationsOrder.Allowed allowed = orders.get(place).check(means, gate, named.records(), stamp);
+                if (begun.isEmpty()) {
+                    named.check().requireSound(allowed.body());
+                }
+                signatories.add(allowed.signatories());
                 bodies.put(place, requireRoomToShare(allowed.body().withClaim(allowed.claim())));
                 signers.putIfAbsent(allowed.body().signers(), allowed.signers());
             } catch (RuntimeException failure) {
                 setAside(place, begun, failure);
             }
         });
-        origins = bodies.values().stream().map(TransactionBody::origin).collect(Collectors.toSet());
+
         Iterator<Transaction> next = SharedSigning.signGroups(
                         means.genesis(),
                         List.copyOf(bodies.values()),
@@ -112,34 +126,73 @@ final class OperationsBulk implements PaymentRequest {
     }
 
     /** A free number is found by trying the whole request again, which a bulk's other transactions would not allow. */
-    private static OperationsOrder orderIn(JsonNode json) {
-        OperationsOrder order = OperationsOrder.read(new RequestFields(json, OperationsOrder.FIELDS));
+    private static OperationsOrder orderIn(JsonNode json, TokenGrant grant) {
+        OperationsOrder order = OperationsOrder.read(new RequestFields(json, OperationsOrder.FIELDS), grant);
         if (order.json().valueStream().anyMatch(each -> AccountNumbers.isOpening(each) && each.has("member"))) {
             throw Problem.BAD_REQUEST.because("in a bulk, an opening names its 'account', and no 'member'");
         }
         return order;
     }
 
-    /** Reads the holds and the accounts side by side. The few other records, such as assets, are read when they are needed. */
-    private ProofBundle recordsFor(List<OperationsOrder> open) {
+    /**
+     * Reads the holds, the accounts and the returned entries side by side. The few other records, such as assets, are read
+     * when they are needed.
+     *
+     * @param withPositions whether to read what clearings' positions name, which only the check for mistakes needs
+     */
+    private Named read(List<OperationsOrder> open, boolean withPositions) {
         ProofBundle records = ProofBundle.from(means.genesis(), means.services().client(), call::timeLeft);
-        List<RecordKey> holds = open.stream()
-                .flatMap(order -> order.json().valueStream())
-                .flatMap(OperationsBulk::holdIn)
-                .distinct()
+        List<JsonNode> operations =
+                open.stream().flatMap(order -> order.json().valueStream()).toList();
+        List<JsonNode> positions = operations.stream()
+                .filter(_ -> withPositions)
+                .flatMap(operation -> operation.path("positions").valueStream())
                 .toList();
-        records.fetch(holds);
-        Stream<Long> ofHolds = holds.stream()
-                .flatMap(key -> records.proofOf(key).record(Hold.class).stream())
+        var holds = new HashMap<HoldId, Hold>();
+        readHolds(operations, records, holds);
+        Stream<Long> ofHolds = List.copyOf(holds.values()).stream()
                 .map(Hold::terms)
                 .flatMap(terms -> Stream.of(terms.from(), terms.to(), terms.poster(), terms.releaser()));
-        Stream<Long> named = open.stream()
-                .flatMapToLong(OperationsOrder::numbersNamed)
+        // No signature needs the positions' proofs, so they are not kept.
+        positions.stream()
+                .gather(Gatherers.windowFixed(NetPosition.MAX_IN_TRANSACTION))
+                .forEach(some -> readHolds(
+                        some, ProofBundle.from(means.genesis(), means.services().client(), call::timeLeft), holds));
+        Stream<Long> named = LongStream.concat(
+                        open.stream().flatMapToLong(OperationsOrder::numbersNamed),
+                        positions.stream()
+                                .flatMapToLong(position -> OperationsOrder.numberIn(position.path("account"))))
                 .filter(number -> number >= 0 && number < Origins.ACCOUNT_LIMIT)
                 .boxed();
-        Map<Long, Account> accounts =
-                means.payers().read(Stream.concat(named, ofHolds).toList(), call);
-        return means.services().forToken(records, call).withAccounts(accounts);
+        var accounts =
+                new HashMap<>(means.payers().read(Stream.concat(named, ofHolds).toList(), call));
+        List<Long> repaid = means.entries().fetch(records, returnedIn(operations, accounts)).stream()
+                .map(Entry::counterparty)
+                .filter(number -> number >= 0 && !accounts.containsKey(number))
+                .distinct()
+                .toList();
+        if (!repaid.isEmpty()) {
+            accounts.putAll(means.payers().read(repaid, call));
+        }
+        ProofBundle visible = means.services().forToken(records, call).withAccounts(accounts);
+        return new Named(visible, new BulkCheck(accounts, holds, visible));
+    }
+
+    private static void readHolds(List<JsonNode> naming, ProofBundle records, Map<HoldId, Hold> into) {
+        List<RecordKey> keys =
+                naming.stream().flatMap(OperationsBulk::holdIn).distinct().toList();
+        records.fetch(keys);
+        keys.forEach(key -> records.proofOf(key).record(Hold.class).ifPresent(hold -> into.put(hold.id(), hold)));
+    }
+
+    private static List<ProofBundle.FeedPlace> returnedIn(List<JsonNode> operations, Map<Long, Account> accounts) {
+        return operations.stream()
+                .flatMap(operation -> OperationsOrder.numberIn(operation.path("from"))
+                        .mapToObj(accounts::get)
+                        .filter(Objects::nonNull)
+                        .flatMap(account -> OperationsOrder.numberIn(operation.path("sequence"))
+                                .mapToObj(sequence -> new ProofBundle.FeedPlace(account.member(), sequence))))
+                .toList();
     }
 
     /** A mistake is left for the operation's reader, which says where it is. */

@@ -1,11 +1,9 @@
 package granary.gateway.api;
 
 import granary.client.trade.Draft;
-import granary.client.trade.OperationJson;
 import granary.client.trade.ProofBundle;
-import granary.gateway.access.ConsentRight;
-import granary.gateway.access.SpendingTotal;
-import granary.gateway.http.ApiCall;
+import granary.gateway.access.Signatories;
+import granary.gateway.access.TokenGrant;
 import granary.gateway.http.RequestFields;
 import granary.protocol.crypto.Signer;
 import granary.protocol.genesis.Epoch;
@@ -25,37 +23,36 @@ record OperationsOrder(JsonNode json, TransactionLabels labels) {
 
     private static final Set<String> SIGNED_BY_ISSUER = Set.of(
             "issue", "redeem", "set-restricted", "set-member-consent", "set-account-consent", "set-issuer-freeze");
-    private static final Set<String> NAMING_NO_ACCOUNT = Set.of("member", "threshold", "scale", "crop_year");
+    private static final Set<String> NAMING_NO_ACCOUNT =
+            Set.of("member", "threshold", "scale", "crop_year", "sequence");
 
     /** A body that the token may have signed, and for which the gateway has every key. The claim has the token's charges. */
-    record Allowed(TransactionBody body, List<Signer> signers, Claim claim) {}
+    record Allowed(TransactionBody body, List<Signer> signers, Signatories signatories, Claim claim) {}
 
-    static OperationsOrder read(RequestFields fields) {
+    /** A payer that is not the token's is refused before the ledger is read, so that no error tells of it. */
+    static OperationsOrder read(RequestFields fields, TokenGrant grant) {
         TransactionLabels labels = TransactionLabels.of(fields);
-        return new OperationsOrder(fields.list(OPERATIONS), labels);
+        JsonNode operations = fields.list(OPERATIONS);
+        operations.forEach(operation -> numberIn(operation.path("from")).forEach(grant::requireAccount));
+        return new OperationsOrder(operations, labels);
     }
 
     /** Checks the operations against the ledger, the token and the wallet, and throws the first mistake. */
-    Allowed check(SigningMeans means, ApiCall call, ProofBundle records, PaymentRequest.Stamp stamp) {
+    Allowed check(SigningMeans means, PaymentGate gate, ProofBundle records, PaymentRequest.Stamp stamp) {
         Draft draft = Draft.toSignAtOnce(
                 labels.id().orElse(stamp.id()),
-                OperationJson.read(json, records),
+                gate.read(json, records),
                 labels.reference(),
                 labels.memo(),
                 records,
                 means.wallet());
-        var spending = new SpendingTotal(call.grant());
-        spending.add(draft.body(), draft.proofBundle());
+        TransactionBody body = draft.body();
         List<Signer> signers = draft.signersIn(means.wallet());
-        ConsentRight.require(call.grant(), draft.body(), signers, records);
+        PaymentGate.Admitted admitted = gate.admit(draft, signers, records);
         draft.requireAllAmong(signers.stream().map(Signer::publicKey).toList());
+        Signatories signatories = Signatories.of(body, records);
         return new Allowed(
-                draft.body(),
-                signers,
-                stamp.claim()
-                        .withCharges(means.services()
-                                .dailyLimits(call)
-                                .chargesFor(spending.totals(), draft.body().id())));
+                body, signers, signatories, signatories.notedIn(gate.charge(admitted, stamp.claim(), body.id()), body));
     }
 
     /** A hold's poster or releaser is not in the request, and neither is an asset's issuer. */
@@ -72,7 +69,12 @@ record OperationsOrder(JsonNode json, TransactionLabels labels) {
                 .flatMap(JsonNode::propertyStream)
                 .filter(field -> !NAMING_NO_ACCOUNT.contains(field.getKey()))
                 .map(Map.Entry::getValue)
-                .filter(value -> value.isIntegralNumber() && value.canConvertToLong())
-                .mapToLong(JsonNode::longValue);
+                .flatMapToLong(OperationsOrder::numberIn);
+    }
+
+    static LongStream numberIn(JsonNode value) {
+        return value.isIntegralNumber() && value.canConvertToLong()
+                ? LongStream.of(value.longValue())
+                : LongStream.empty();
     }
 }

@@ -1,10 +1,10 @@
 package granary.gateway.api;
 
 import granary.client.keys.TimedSigning;
-import granary.client.trade.OperationJson;
 import granary.client.trade.ProofBundle;
 import granary.gateway.http.ApiCall;
 import granary.gateway.http.RequestFields;
+import granary.gateway.keys.BulkOpening;
 import granary.gateway.keys.KeyChain;
 import granary.protocol.keys.Claim;
 import granary.protocol.keys.PaymentKey;
@@ -37,7 +37,7 @@ final class OperationsRequest implements PaymentRequest {
         this.call = call;
         this.numbers = numbers;
         numberClaims = new NumberClaims(means.services().requestKeys(), call);
-        order = OperationsOrder.read(fields);
+        order = OperationsOrder.read(fields, call.grant());
     }
 
     @Override
@@ -46,8 +46,8 @@ final class OperationsRequest implements PaymentRequest {
     }
 
     @Override
-    public Set<Long> payers() {
-        return Set.of();
+    public BulkOpening opening() {
+        throw new IllegalStateException("one transaction is no bulk");
     }
 
     @Override
@@ -70,7 +70,7 @@ final class OperationsRequest implements PaymentRequest {
         ProofBundle proofBundle = means.services().proofBundle(call);
         OperationsOrder.Allowed allowed = new OperationsOrder(
                         numbers.fillIn(order.json(), proofBundle, numberClaims.ofOthers()), order.labels())
-                .check(means, call, proofBundle, stamp);
+                .check(means, new PaymentGate(means.services(), call), proofBundle, stamp);
         Optional<Claim> claim = mayTakeOtherNumbers(allowed.body().operations(), proofBundle)
                 ? numberClaims.secure(numbers.chosen()).map(guards -> yieldingNumbers(allowed.claim(), guards))
                 : Optional.of(allowed.claim());
@@ -104,7 +104,9 @@ final class OperationsRequest implements PaymentRequest {
                         .remove("member");
             }
         }
-        return OperationJson.read(filled, means.services().proofBundle(call)).equals(body.operations());
+        return new PaymentGate(means.services(), call)
+                .read(filled, means.services().proofBundle(call))
+                .equals(body.operations());
     }
 
     /**

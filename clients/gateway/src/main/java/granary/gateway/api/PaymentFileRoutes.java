@@ -15,8 +15,6 @@ import granary.backoffice.iso20022.StatusReport;
 import granary.client.answer.Answer;
 import granary.client.interbank.RouteFile;
 import granary.client.sign.Wallet;
-import granary.gateway.access.DailyLimits;
-import granary.gateway.access.SpendingTotal;
 import granary.gateway.http.ApiCall;
 import granary.gateway.http.Json;
 import granary.gateway.http.MemoryCosts;
@@ -24,7 +22,7 @@ import granary.gateway.http.Problem;
 import granary.gateway.http.RequestAdmission;
 import granary.gateway.http.RequestClass;
 import granary.gateway.http.RouteGroup;
-import granary.protocol.keys.Charge;
+import granary.protocol.keys.Claim;
 import granary.protocol.transaction.AssetId;
 import granary.protocol.transaction.TransactionId;
 import granary.protocol.transaction.TransactionKey;
@@ -55,11 +53,7 @@ public record PaymentFileRoutes(
     private static final String MESSAGE = "/v1/payment-files/<message_id>";
     private static final String PAYMENT = "/v1/accounts/{number}/end-to-end-ids/<end_to_end_id>";
 
-    private record TokenMandate(ApiCall call, DailyLimits dailyLimits, SpendingTotal spending) implements Mandate {
-        TokenMandate(ApiCall call, DailyLimits dailyLimits) {
-            this(call, dailyLimits, new SpendingTotal(call.grant()));
-        }
-
+    private record TokenMandate(ApiCall call, PaymentGate gate) implements Mandate {
         @Override
         public void requireDebtor(long account) {
             call.grant().requireAccount(account);
@@ -72,12 +66,12 @@ public record PaymentFileRoutes(
 
         @Override
         public void spend(long account, AssetId asset, BigDecimal amount) {
-            spending.add(account, asset, amount);
+            var _ = gate.admit(account, asset, amount);
         }
 
         @Override
-        public List<Charge> chargesFor(AssetId asset, BigDecimal amount, TransactionId id) {
-            return dailyLimits.chargesFor(Map.of(asset, amount), id);
+        public Claim charge(Claim claim, AssetId asset, BigDecimal amount, TransactionId id) {
+            return gate.charge(new PaymentGate.Admitted(Map.of(asset, amount)), claim, id);
         }
 
         @Override
@@ -127,7 +121,7 @@ public record PaymentFileRoutes(
                         wallet,
                         ibans.get(),
                         routeFile.read(),
-                        new TokenMandate(call, services.dailyLimits(call)),
+                        new TokenMandate(call, new PaymentGate(services, call)),
                         Clock.system(ZoneId.systemDefault()),
                         call::timeLeft)
                 .pay(file);
@@ -178,7 +172,8 @@ public record PaymentFileRoutes(
     }
 
     private FileEnquiry enquiry(ApiCall call) {
-        return new FileEnquiry(log, ibans.get(), new TokenMandate(call, services.dailyLimits(call)), call::timeLeft);
+        return new FileEnquiry(
+                log, ibans.get(), new TokenMandate(call, new PaymentGate(services, call)), call::timeLeft);
     }
 
     private static JsonNode tree(Map<String, Object> found) {

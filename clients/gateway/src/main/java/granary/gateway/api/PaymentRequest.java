@@ -1,6 +1,7 @@
 package granary.gateway.api;
 
 import granary.client.interbank.Route;
+import granary.gateway.keys.BulkOpening;
 import granary.protocol.keys.Claim;
 import granary.protocol.transaction.AssetId;
 import granary.protocol.transaction.Transaction;
@@ -40,8 +41,8 @@ interface PaymentRequest {
 
     int size();
 
-    /** Returns the accounts that the request names as payers. */
-    Set<Long> payers();
+    /** Returns the note that opens the request as a bulk. It tells who signs the transactions that were signed last. */
+    BulkOpening opening();
 
     Optional<TransactionId> chosenId(int place);
 

@@ -40,6 +40,11 @@ public final class PaymentRoutes implements RouteGroup {
     private static final String NOT_AFTER = "not_after";
     private static final int MIN_OPERATION_BYTES =
             "{'type':'transfer','from':0,'to':1,'amount':'1','asset':'A@0'},".length();
+    private static final int MIN_POSITION_BYTES = "{'account':0,'amount':0},".length();
+
+    /** A bulk keeps the account and the hold of each position of its clearings, without their proofs. */
+    private static final int POSITIONS_PER_PROOF = 8;
+
     private static final String TRANSFERS = TransfersRequest.TRANSFERS;
     private static final String TRANSACTIONS = OperationsBulk.TRANSACTIONS;
 
@@ -50,7 +55,8 @@ public final class PaymentRoutes implements RouteGroup {
 
     public PaymentRoutes(GatewayServices services, Wallet wallet, AssetScaleCache scales, RouteFile routeFile) {
         this.services = services;
-        means = new SigningMeans(services, wallet, scales, new PayerReader(services, wallet, scales), routeFile);
+        means = new SigningMeans(
+                services, wallet, scales, new PayerReader(services, wallet, scales), routeFile, new ScatteredEntries());
     }
 
     @Override
@@ -111,7 +117,7 @@ public final class PaymentRoutes implements RouteGroup {
         if (state instanceof RequestState.Single(KeyOutcome.Withheld whole)) {
             report.answerPayment(whole);
         } else {
-            report.answerBulk(state.outcomes(), proofs && state.outcomes().size() <= MAX_WITH_PROOFS);
+            report.answerBulk(state, proofs && state.outcomes().size() <= MAX_WITH_PROOFS);
         }
     }
 
@@ -177,7 +183,7 @@ public final class PaymentRoutes implements RouteGroup {
     private static long mostMemoryForBulk(ApiCall call, String field, int bodyBytes) {
         boolean ofTransfers = field.equals(TRANSFERS);
         int items = Math.min(bodyBytes / (ofTransfers ? MIN_TRANSFER_BYTES : MIN_OPERATION_BYTES), MAX_IN_BULK);
-        int proofs = ofTransfers ? 0 : items;
+        int proofs = ofTransfers ? 0 : items + bodyBytes / MIN_POSITION_BYTES / POSITIONS_PER_PROOF;
         return Math.max(memoryFor(call, items, proofs), memoryFor(call, Math.min(items, MAX_WITH_PROOFS), proofs));
     }
 
@@ -187,7 +193,12 @@ public final class PaymentRoutes implements RouteGroup {
                 call,
                 Math.min(body.path(TRANSFERS).size() + body.path(TRANSACTIONS).size(), MAX_IN_BULK),
                 2 * Math.min(body.path(OperationsOrder.OPERATIONS).size(), TransactionBody.MAX_OPERATIONS)
-                        + Math.min(operationsIn(body.path(TRANSACTIONS)), MAX_IN_BULK));
+                        + Math.min(operationsIn(body.path(TRANSACTIONS)), MAX_IN_BULK)
+                        + body.path(TRANSACTIONS).findValues("positions").stream()
+                                        .flatMap(JsonNode::valueStream)
+                                        .mapToInt(position -> position.has("account") && position.has("amount") ? 1 : 0)
+                                        .sum()
+                                / POSITIONS_PER_PROOF);
     }
 
     private static int operationsIn(JsonNode transactions) {

@@ -8,7 +8,12 @@ import granary.protocol.genesis.Genesis;
 
 /** The keys and the routes with which the gateway signs payments. */
 record SigningMeans(
-        GatewayServices services, Wallet wallet, AssetScaleCache scales, PayerReader payers, RouteFile routes) {
+        GatewayServices services,
+        Wallet wallet,
+        AssetScaleCache scales,
+        PayerReader payers,
+        RouteFile routes,
+        ScatteredEntries entries) {
     Genesis genesis() {
         return services.genesis();
     }

@@ -1,6 +1,5 @@
 package granary.gateway.api;
 
-import granary.client.keys.TimedSigning;
 import granary.protocol.crypto.Signer;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -8,6 +7,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 
@@ -24,6 +25,10 @@ public final class SigningProbe {
 
     /** No signable value and no TLS certificate begins like this. */
     private static final byte[] TRIAL = "\0 Is the gateway ready?".getBytes(StandardCharsets.US_ASCII);
+
+    /** A trial asks the disk, and a virtual thread that hung there would keep its carrier from all requests. */
+    private static final Executor TRIALS = Executors.newCachedThreadPool(
+            Thread.ofPlatform().daemon().name("signing-probe").factory());
 
     private final Signer memberKey;
     private final BooleanSupplier canLog;
@@ -44,7 +49,8 @@ public final class SigningProbe {
         if (trial.isDone() && System.nanoTime() - begunNanos >= PERIOD.toNanos()) {
             before = trial.join();
             begunNanos = System.nanoTime();
-            trial = TimedSigning.begin(this::obstacle).exceptionally(_ -> Optional.of("the member's key cannot sign"));
+            trial = CompletableFuture.supplyAsync(this::obstacle, TRIALS)
+                    .exceptionally(_ -> Optional.of("the member's key cannot sign"));
         }
         boolean passedLately = before.isEmpty() && System.nanoTime() - passedNanos < VALIDITY.toNanos();
         return trial.copy()

@@ -67,7 +67,7 @@ record TracedRequests(GatewayServices services, ApiCall call, PaymentRequest req
         List<KeyOutcome> outcomes = ran.stream().map(KeyOutcome::of).toList();
         return ran.size() == 1
                 ? new RequestState.Single(outcomes.getFirst())
-                : new RequestState.Bulk(new BulkOpening(ran.size(), List.of(), true), outcomes);
+                : new RequestState.Bulk(BulkOpening.ofOld(ran.size()), outcomes);
     }
 
     private boolean isRequested(List<Note.Earlier> ran) throws InterruptedException, TimeoutException {

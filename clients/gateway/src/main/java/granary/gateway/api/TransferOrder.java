@@ -2,15 +2,12 @@ package granary.gateway.api;
 
 import granary.client.interbank.PaymentRouter;
 import granary.client.trade.Amounts;
-import granary.gateway.access.DailyLimits;
-import granary.gateway.access.SpendingTotal;
 import granary.gateway.access.TokenGrant;
 import granary.gateway.http.Problem;
 import granary.gateway.http.RequestFields;
 import granary.protocol.crypto.Signer;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.register.Account;
-import granary.protocol.transaction.AccountStatus;
 import granary.protocol.transaction.AssetId;
 import granary.protocol.transaction.Operation;
 import granary.protocol.transaction.Origins;
@@ -37,23 +34,11 @@ record TransferOrder(long from, long to, String amount, Optional<AssetId> asset,
                 TransactionLabels.of(fields));
     }
 
-    /**
-     * Returns the payee, and throws if the transfer cannot settle whatever the balances are. A bulk asks this before it begins,
-     * since its other transfers would be paid. A freeze, like a lack of funds, may end before the transfer runs.
-     */
-    Account requirePayable(Map<Long, Account> present, PaymentRouter router) {
+    /** Returns the payee, and throws if the transfer is a mistake in a bulk. */
+    Account requirePayable(BulkCheck check, TransactionBody direct, Map<Long, Account> present, PaymentRouter router) {
+        check.requireSound(direct);
         Account payer = Objects.requireNonNull(present.get(from));
-        Account payee = present.get(to);
-        if (from == to) {
-            throw Problem.BAD_REQUEST.because("an account cannot pay itself");
-        } else if (payee == null) {
-            throw Problem.UNKNOWN_ACCOUNT.because("there is no account " + to);
-        }
-        for (Account account : List.of(payer, payee)) {
-            if (account.status() == AccountStatus.CLOSED) {
-                throw Problem.ACCOUNT_CLOSED.because("account %d is closed".formatted(account.number()));
-            }
-        }
+        Account payee = Objects.requireNonNull(present.get(to));
         // The token may have no right to learn what the payee holds.
         if (!payee.asset().equals(payer.asset())
                 && router.between(payer.asset(), payee.asset()).isEmpty()) {
@@ -65,12 +50,7 @@ record TransferOrder(long from, long to, String amount, Optional<AssetId> asset,
     }
 
     /** Builds the transaction's body. The payee is not checked here: the ledger does that, and gives a receipt. */
-    TransactionBody body(
-            PayerReader.Payer payer,
-            Genesis genesis,
-            SpendingTotal spending,
-            DailyLimits daily,
-            PaymentRequest.Stamp stamp) {
+    TransactionBody body(PayerReader.Payer payer, Genesis genesis, PaymentGate gate, PaymentRequest.Stamp stamp) {
         if (payer.signers().size() < payer.threshold()) {
             throw Problem.MISSING_SIGNER.because("account %d needs %d of its keys, and the gateway has %d: use a draft"
                     .formatted(from, payer.threshold(), payer.signers().size()));
@@ -80,8 +60,7 @@ record TransferOrder(long from, long to, String amount, Optional<AssetId> asset,
                     "account %d holds %s, not %s".formatted(from, payer.asset(), asset.orElseThrow()));
         }
         long minorUnits = Amounts.parse(amount, payer.scale());
-        BigDecimal moved = BigDecimal.valueOf(minorUnits, payer.scale());
-        spending.add(from, payer.asset(), moved);
+        PaymentGate.Admitted admitted = gate.admit(from, payer.asset(), BigDecimal.valueOf(minorUnits, payer.scale()));
         TransactionId id = labels.id().orElse(stamp.id());
         return new TransactionBody(
                 TransactionBody.networkTag(genesis),
@@ -91,6 +70,6 @@ record TransferOrder(long from, long to, String amount, Optional<AssetId> asset,
                 List.of(new Operation.Transfer(from, to, minorUnits)),
                 labels.reference(),
                 labels.memo(),
-                stamp.claim().withCharges(daily.chargesFor(Map.of(payer.asset(), moved), id)));
+                gate.charge(admitted, stamp.claim(), id));
     }
 }

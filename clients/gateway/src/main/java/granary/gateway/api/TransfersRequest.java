@@ -5,12 +5,13 @@ import granary.client.interbank.Route;
 import granary.client.trade.Amounts;
 import granary.client.trade.TradeException;
 import granary.gateway.access.NotGrantedException;
-import granary.gateway.access.SpendingTotal;
+import granary.gateway.access.Signatories;
 import granary.gateway.http.ApiCall;
 import granary.gateway.http.ErrorMapper;
 import granary.gateway.http.Problem;
 import granary.gateway.http.ProblemException;
 import granary.gateway.http.RequestFields;
+import granary.gateway.keys.BulkOpening;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.register.Account;
 import granary.protocol.transaction.AssetId;
@@ -78,8 +79,8 @@ final class TransfersRequest implements PaymentRequest {
     }
 
     @Override
-    public Set<Long> payers() {
-        return payers;
+    public BulkOpening opening() {
+        return BulkOpening.of(size(), Signatories.ofTransfersFrom(payers), true);
     }
 
     @Override
@@ -119,16 +120,16 @@ final class TransfersRequest implements PaymentRequest {
                                 .map(TransferOrder::to)
                                 .toList(),
                         call::timeLeft);
-        var spending = new SpendingTotal(call.grant());
+        var gate = new PaymentGate(means.services(), call);
+        var check = new BulkCheck(present, Map.of(), means.services().proofBundle(call));
         var bodies = new TreeMap<Integer, TransactionBody>();
         routed.clear();
         stamps.forEach((place, stamp) -> orSetAside(List.of(place), begun, () -> {
             TransferOrder order = orders.get(place);
             PayerReader.Payer payer = payer(known, order.from());
-            TransactionBody direct = order.body(
-                    payer, means.genesis(), spending, means.services().dailyLimits(call), stamp);
+            TransactionBody direct = order.body(payer, means.genesis(), gate, stamp);
             AssetId wanted = opensBulk
-                    ? order.requirePayable(present, router).asset()
+                    ? order.requirePayable(check, direct, present, router).asset()
                     : payeeAssets.getOrDefault(order.to(), payer.asset());
             router.between(payer.asset(), wanted).ifPresent(taken -> routed.put(place, taken));
             Optional<Route> route = router.find(Route.paymentIn(direct), payer.asset(), wanted);

@@ -2,11 +2,10 @@ package granary.gateway.http;
 
 import granary.backoffice.iso20022.XmlDocument;
 import granary.client.answer.Answer;
-import granary.gateway.access.DailyLimits;
+import granary.gateway.access.ApiCaller;
 import granary.gateway.access.TokenGrant;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.genesis.Epoch;
-import granary.protocol.genesis.Timing;
 import granary.protocol.transaction.TransactionKey;
 import io.javalin.http.Context;
 import java.io.BufferedWriter;
@@ -115,8 +114,8 @@ public final class ApiCall {
         return notes.caller().grant();
     }
 
-    public DailyLimits dailyLimits(Timing timing) {
-        return DailyLimits.of(notes.caller().sha256(), grant(), timing);
+    public ApiCaller caller() {
+        return notes.caller();
     }
 
     /** Returns whether the caller's token has neither been revoked nor expired since the request began. */

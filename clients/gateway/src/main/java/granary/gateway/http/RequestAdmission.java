@@ -158,7 +158,10 @@ public final class RequestAdmission {
                     // A stream can last for weeks, or until the gateway is killed.
                     log.request(caller, notes.line().put("result", "begun"));
                 }
-                action.serve(call);
+                var _ = authenticator.files().within(call::timeLeft, () -> {
+                    action.serve(call);
+                    return call;
+                });
                 // While the request still holds its place, so that slow readers cannot pile up responses in memory.
                 ResponseBody.deliver(context);
             } finally {
@@ -200,8 +203,7 @@ public final class RequestAdmission {
     }
 
     boolean stillKnows(Context context, RequestLogContext notes, Supplier<Duration> timeLeft) {
-        return authenticator
-                        .identify(context.header("Authorization"))
+        return RequestLogContext.requireRead(authenticator.identify(context.header("Authorization"), timeLeft))
                         .principal()
                         .equals(notes.caller())
                 && isUnrevoked(context, notes.requestClass().orElseThrow(), timeLeft);
@@ -248,6 +250,7 @@ public final class RequestAdmission {
         if (requestClass.needs.signs() && OriginPolicy.isForeign(context)) {
             throw Problem.FOREIGN_ORIGIN.because("nothing is signed for another site's page");
         }
+        notes.requireTokenRead();
         ApiCaller caller = notes.caller();
         if (anyOf.stream().noneMatch(caller.grant()::may)) {
             if (!caller.isAnonymous()) {

@@ -4,6 +4,9 @@ import granary.gateway.access.ApiCaller;
 import granary.gateway.access.Authenticator;
 import granary.runtime.monitor.PrintableText;
 import io.javalin.http.Context;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
@@ -12,6 +15,7 @@ import tools.jackson.databind.node.ObjectNode;
 final class RequestLogContext {
     private static final String ATTRIBUTE = RequestLogContext.class.getName();
     private static final int MAX_CHARS = 300;
+    private static final Duration MOST_PATIENCE = Duration.ofSeconds(10);
 
     private final Context context;
     private final Authenticator.Identity identity;
@@ -28,10 +32,31 @@ final class RequestLogContext {
 
     static RequestLogContext of(Context context, Authenticator authenticator) {
         return find(context).orElseGet(() -> {
-            var notes = new RequestLogContext(context, authenticator.identify(context.header("Authorization")));
+            var notes = new RequestLogContext(
+                    context, authenticator.identify(context.header("Authorization"), () -> patienceFor(context)));
             context.attribute(ATTRIBUTE, notes);
             return notes;
         });
+    }
+
+    /** A request that waits for its token holds no place yet, so it does not wait long. A probe needs no token. */
+    private static Duration patienceFor(Context context) {
+        try {
+            return context.path().equals("/ready")
+                    ? Duration.ZERO
+                    : Collections.min(List.of(ApiCall.timeLeft(context), MOST_PATIENCE));
+        } catch (ProblemException _) {
+            // The route will say what is wrong with the query.
+            return MOST_PATIENCE;
+        }
+    }
+
+    /** Throws if the token is not known because its file hangs, which must not look like a false token. */
+    static Authenticator.Identity requireRead(Authenticator.Identity identity) {
+        if (identity.isUnread()) {
+            throw Problem.UNANSWERED.because("the disk has not given the token's file in time");
+        }
+        return identity;
     }
 
     static Optional<RequestLogContext> find(Context context) {
@@ -40,6 +65,10 @@ final class RequestLogContext {
 
     ApiCaller caller() {
         return identity.principal();
+    }
+
+    void requireTokenRead() {
+        var _ = requireRead(identity);
     }
 
     boolean showedBadToken() {

@@ -52,8 +52,10 @@ public record RequestNames(PaymentSecret secret) {
                         IntStream.range(0, items.size())
                                 .mapToObj(
                                         place -> new KeyedNote(items.get(place), fingerprint, transactions.get(place))),
-                        Stream.of(
-                                new KeyedNote(key, fingerprint, new BulkOpening(items.size(), List.of(), true).note())))
+                        Stream.of(new KeyedNote(
+                                key,
+                                fingerprint,
+                                BulkOpening.ofOld(items.size()).note())))
                 .toList();
     }
 }

@@ -8,6 +8,7 @@ import granary.protocol.transaction.AssetId;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -40,6 +41,18 @@ class IssuedTokenTest {
         assertThat(Permission.listed(old.grant().rights(), ",")).isEqualTo(rights);
         assertThat(old.grant().shortName()).isEqualTo(may);
         assertThat(IssuedToken.read("old", old.toJson())).isEqualTo(old);
+    }
+
+    @Test
+    void aTokenOfRelease05ThatOnlyExpiresKeepsEveryRightAndANewOneStaysLimited() {
+        IssuedToken old = IssuedToken.read(
+                "old", token.toJson().put("expires", "2030-01-01T00:00:00Z").without("limited"));
+        var limited = new TokenGrant(Set.of(Permission.SIGN), Set.of(), Map.of(), Map.of(), ZoneOffset.UTC, true);
+        var made = new IssuedToken("new", "00", limited, Instant.EPOCH, old.expires(), Optional.empty());
+
+        assertThat(old.grant()).isEqualTo(TokenGrant.unlimited(Permission.SIGN));
+        assertThat(IssuedToken.read("new", made.toJson())).isEqualTo(made);
+        assertThat(Permission.listed(limited.rights(), ",")).isEqualTo("read,send,route,pay");
     }
 
     @Test

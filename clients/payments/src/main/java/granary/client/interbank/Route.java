@@ -54,11 +54,17 @@ public record Route(long in, AssetId from, long out, AssetId to, Optional<RouteG
 
     /** Whether the body is one payment by this route, under an id of the payer's own. A claim commits only its claimant. */
     public boolean carries(TransactionBody body) {
-        return !body.operations().isEmpty()
-                && body.ticket() == null
-                && body.operations().stream().allMatch(Transfer.class::isInstance)
-                && body.operations().equals(legs(paymentIn(body)))
-                && body.origin() == paymentIn(body).from();
+        return hasLegs(body) && body.operations().equals(legs(paymentIn(body)));
+    }
+
+    /** Whether the body has the form of a payment by some route: two transfers of one amount, the first from its origin. */
+    public static boolean hasLegs(TransactionBody body) {
+        return body.ticket() == null
+                && body.operations().size() == 2
+                && body.operations().getFirst() instanceof Transfer first
+                && body.operations().getLast() instanceof Transfer second
+                && first.amount() == second.amount()
+                && body.origin() == first.from();
     }
 
     /**

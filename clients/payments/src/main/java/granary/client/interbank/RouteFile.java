@@ -5,6 +5,7 @@ import granary.client.trade.TradeException.Reason;
 import granary.protocol.codec.MalformedException;
 import granary.runtime.SetupException;
 import granary.runtime.disk.AtomicFile;
+import granary.runtime.disk.TimedFiles;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -64,6 +65,10 @@ public final class RouteFile {
 
     /** Returns the routes that this folder has signed for and then ended. Any other that it lacks, a replica may have. */
     public RouteTable withdrawn() {
+        return TimedFiles.read("withdrawn routes", this, this::readWithdrawn);
+    }
+
+    private RouteTable readWithdrawn() {
         try {
             return RouteTable.parse(Files.readString(path.resolveSibling(WITHDRAWN)));
         } catch (IOException | JacksonException | MalformedException | IllegalArgumentException _) {
@@ -78,6 +83,10 @@ public final class RouteFile {
 
     /** Reads the file anew. While it is unchanged the same table is returned, which keeps its HTTP connections. */
     public RouteTable read() {
+        return TimedFiles.read("routes", this, this::readNow);
+    }
+
+    private RouteTable readNow() {
         try {
             String text = Files.exists(path) ? Files.readString(path) : EMPTY;
             Parsed parsed = last;

@@ -10,6 +10,7 @@ import granary.protocol.crypto.Signature;
 import granary.protocol.crypto.Signer;
 import granary.protocol.crypto.SignerUnavailableException;
 import granary.protocol.transaction.TransactionBody;
+import granary.runtime.disk.TimedFiles;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
@@ -29,6 +30,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -52,6 +54,11 @@ import tools.jackson.databind.node.ObjectNode;
 public final class RouteGateway {
     private static final Duration TIMEOUT = Duration.ofSeconds(15);
     private static final int MAX_ANSWER_BYTES = 16 << 10;
+
+    private static final TimedFiles FILES = new TimedFiles();
+
+    /** What the files give for a request. */
+    private record Access(String token, HttpClient http) {}
 
     private final URI url;
     private final Path tokenFile;
@@ -141,13 +148,18 @@ public final class RouteGateway {
         ArrayNode encoded = json.putArray("bodies");
         bodies.forEach(body -> encoded.add(Base64.getEncoder().encodeToString(body.encode())));
         try {
+            long endNanos = System.nanoTime() + Math.min(TIMEOUT.toNanos(), timeLeft.toNanos());
+            Access access = FILES.within(
+                    () -> Duration.ofNanos(endNanos - System.nanoTime()),
+                    () -> TimedFiles.read("route's token", this, this::access));
             HttpResponse<String> response = exchange(
+                    access.http(),
                     HttpRequest.newBuilder(URI.create(url.toString().replaceFirst("/$", "") + "/v1/routes/sign"))
-                            .header("Authorization", "Bearer " + token())
+                            .header("Authorization", "Bearer " + access.token())
                             .header("Content-Type", "application/json")
                             .POST(HttpRequest.BodyPublishers.ofString(json.toString()))
                             .build(),
-                    Math.min(TIMEOUT.toNanos(), timeLeft.toNanos()));
+                    endNanos - System.nanoTime());
             JsonNode answer = JsonMapper.shared().readTree(response.body());
             if (response.statusCode() == 200) {
                 return answer;
@@ -167,7 +179,7 @@ public final class RouteGateway {
                     : TradeException.lacking(Reason.NO_ROUTE, declines);
         } catch (JacksonException _) {
             throw unavailable("its answer is not a gateway's");
-        } catch (IOException | GeneralSecurityException | ExecutionException | TimeoutException e) {
+        } catch (CompletionException | ExecutionException | TimeoutException e) {
             throw unavailable(SafeText.of(String.valueOf(e.getCause() == null ? e : e.getCause())));
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
@@ -176,14 +188,22 @@ public final class RouteGateway {
     }
 
     /** The deadline and the size limit cover the whole response, since another member runs the gateway. */
-    private HttpResponse<String> exchange(HttpRequest request, long timeoutNanos)
-            throws IOException, GeneralSecurityException, ExecutionException, TimeoutException, InterruptedException {
+    private static HttpResponse<String> exchange(HttpClient http, HttpRequest request, long timeoutNanos)
+            throws ExecutionException, TimeoutException, InterruptedException {
         CompletableFuture<HttpResponse<String>> answer =
-                http().sendAsync(request, BodyHandlers.limiting(BodyHandlers.ofString(), MAX_ANSWER_BYTES));
+                http.sendAsync(request, BodyHandlers.limiting(BodyHandlers.ofString(), MAX_ANSWER_BYTES));
         try {
             return answer.get(timeoutNanos, TimeUnit.NANOSECONDS);
         } finally {
             answer.cancel(true);
+        }
+    }
+
+    private Access access() {
+        try {
+            return new Access(token(), http());
+        } catch (IOException | GeneralSecurityException e) {
+            throw new CompletionException(e);
         }
     }
 

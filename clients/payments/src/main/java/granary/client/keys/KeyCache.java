@@ -9,6 +9,7 @@ import granary.protocol.keys.PaymentKey;
 import granary.protocol.keys.log.KeyUse;
 import granary.protocol.port.Disk;
 import granary.runtime.disk.CacheStore;
+import granary.runtime.disk.TimedFiles;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -64,7 +65,10 @@ final class KeyCache implements AutoCloseable {
         try {
             return Optional.ofNullable(store.get(key.encode())).map(bytes -> LayoutReader.decode(bytes, KeyUse::read));
         } catch (RuntimeException e) {
-            failure = e;
+            // A disk that hangs has not damaged the cache.
+            if (!TimedFiles.isTimeout(e)) {
+                failure = e;
+            }
             throw e;
         }
     }

@@ -3,6 +3,7 @@ package granary.client.keys;
 import granary.client.trade.TradeException;
 import granary.protocol.keys.PaymentKey;
 import granary.protocol.keys.log.KeyUse;
+import granary.runtime.disk.TimedFiles;
 import java.util.Optional;
 
 /** A key log as of a sealed block. It has every key that was used through that block, and may have later ones too. */
@@ -35,7 +36,9 @@ public final class KeyView {
         } catch (RuntimeException e) {
             throw new TradeException(
                     TradeException.Reason.UNANSWERED,
-                    "the cache of payment keys has failed, and is being opened anew: " + e.getMessage());
+                    TimedFiles.isTimeout(e)
+                            ? "the disk has not given the cache of payment keys in time"
+                            : "the cache of payment keys has failed, and is being opened anew: " + e.getMessage());
         }
     }
 

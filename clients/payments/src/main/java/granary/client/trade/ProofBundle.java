@@ -11,7 +11,9 @@ import granary.protocol.register.MemberBook;
 import granary.protocol.register.RecordKey;
 import granary.protocol.register.RecordProof;
 import granary.protocol.register.RegisterRecord;
+import granary.protocol.state.Entry;
 import granary.protocol.statement.EntryProof;
+import granary.protocol.statement.FeedPage;
 import granary.protocol.transaction.AssetId;
 import granary.protocol.transaction.HoldId;
 import granary.protocol.transaction.Operation;
@@ -48,6 +50,7 @@ public final class ProofBundle implements StepAccounts.Records {
     /** Finds the present once, before the first record or the epoch is asked for. */
     private static final class PresentRecords implements Source, Entries {
         private final Supplier<Duration> timeLeft;
+        private final FeedEntries entries = new FeedEntries(this::pageFrom);
         private GranaryClient client;
 
         PresentRecords(GranaryClient client, Supplier<Duration> timeLeft) {
@@ -72,17 +75,34 @@ public final class ProofBundle implements StepAccounts.Records {
 
         @Override
         public Optional<EntryProof> entry(Account account, long sequence) {
-            return await(reader().feed(account.member(), sequence, Duration.ZERO, timeLeft.get()))
-                    .first();
+            return entries.entry(new FeedPlace(account.member(), sequence));
+        }
+
+        @Override
+        public List<Entry> fetch(List<FeedPlace> places, Map<FeedPlace, EntryProof> progress) {
+            return entries.fetch(places, progress);
+        }
+
+        private CompletableFuture<FeedPage> pageFrom(FeedPlace start) {
+            return reader().feed(start.member(), start.sequence(), Duration.ZERO, timeLeft.get());
         }
     }
+
+    /** An entry's place in its member's feed. */
+    public record FeedPlace(int member, long sequence) {}
 
     /** A source of verified entries, by their account and their number in its member's feed. It may give another account's entry. */
     public interface Entries {
         Optional<EntryProof> entry(Account account, long sequence);
+
+        /** Gets these entries ready, if that is quicker than asking for each, and returns those that it then has. */
+        default List<Entry> fetch(List<FeedPlace> places, Map<FeedPlace, EntryProof> progress) {
+            return List.of();
+        }
     }
 
     private static final int READS_AT_ONCE = 256;
+
     private static final Entries NO_ENTRIES = (_, _) -> Optional.empty();
 
     private final Genesis genesis;
@@ -180,6 +200,15 @@ public final class ProofBundle implements StepAccounts.Records {
                 .filter(key -> !records.containsKey(key))
                 .gather(Gatherers.windowFixed(READS_AT_ONCE))
                 .forEachOrdered(some -> source.records(some).forEach(proof -> records.put(proof.key(), proof)));
+    }
+
+    /**
+     * Does the same for entries, and returns those that exist.
+     *
+     * @param progress has any verified proofs from an earlier try, and is given each further one as it comes
+     */
+    public List<Entry> fetchEntries(List<FeedPlace> places, Map<FeedPlace, EntryProof> progress) {
+        return entries.fetch(places, progress);
     }
 
     /**
@@ -324,7 +353,7 @@ public final class ProofBundle implements StepAccounts.Records {
         return Collections.unmodifiableCollection(records.values());
     }
 
-    private static <T> T await(CompletableFuture<T> answer) {
+    static <T> T await(CompletableFuture<T> answer) {
         try {
             return answer.join();
         } catch (CompletionException e) {

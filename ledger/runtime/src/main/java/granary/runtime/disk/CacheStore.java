@@ -1,9 +1,11 @@
 package granary.runtime.disk;
 
+import granary.protocol.codec.Bytes;
 import granary.protocol.port.Disk;
 import granary.protocol.port.DiskDamagedException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import org.jspecify.annotations.Nullable;
@@ -15,8 +17,11 @@ import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.Options;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.ReadTier;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
+import org.rocksdb.Status;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 
@@ -36,6 +41,7 @@ public final class CacheStore implements AutoCloseable {
     private final BloomFilter filter = new BloomFilter(10);
     private final LRUCache blocks = new LRUCache(64 * MIB);
     private final WriteOptions unlogged = new WriteOptions().setDisableWAL(true).setMemtableInsertHintPerBatch(true);
+    private final ReadOptions memoryOnly = new ReadOptions().setReadTier(ReadTier.BLOCK_CACHE_TIER);
     private final Options options = new Options()
             .setCreateIfMissing(true)
             // Tiered compaction writes random keys far fewer times than the default does.
@@ -74,6 +80,14 @@ public final class CacheStore implements AutoCloseable {
         T make() throws RocksDBException;
     }
 
+    private static final class Value {
+        final byte @Nullable [] bytes;
+
+        Value(byte @Nullable [] bytes) {
+            this.bytes = bytes;
+        }
+    }
+
     public static void preload() {
         // Initialising the class loads the native code.
     }
@@ -88,8 +102,29 @@ public final class CacheStore implements AutoCloseable {
         }
     }
 
+    /** What is not in memory is read within the thread's bound, if {@link TimedFiles} has given it one. */
     public byte @Nullable [] get(byte[] key) {
+        if (TimedFiles.isBounded()) {
+            return fromMemory(key)
+                    .orElseGet(
+                            () -> TimedFiles.read("cache", List.of(this, Bytes.wrap(key)), () -> new Value(get(key))))
+                    .bytes;
+        }
         return whileOpen(() -> db.get(key));
+    }
+
+    /** Returns nothing if only the disk can tell. */
+    private Optional<Value> fromMemory(byte[] key) {
+        return whileOpen(() -> {
+            try {
+                return Optional.of(new Value(db.get(memoryOnly, key)));
+            } catch (RocksDBException e) {
+                if (e.getStatus() != null && e.getStatus().getCode() == Status.Code.Incomplete) {
+                    return Optional.empty();
+                }
+                throw e;
+            }
+        });
     }
 
     /** Writes all the rows or none. Rows in rising order of key are written fastest. */
@@ -122,6 +157,7 @@ public final class CacheStore implements AutoCloseable {
 
     private void releaseOptions() {
         unlogged.close();
+        memoryOnly.close();
         options.close();
         blocks.close();
         filter.close();

@@ -121,14 +121,18 @@ final class TokenCommand extends BaseCommand {
         @Nullable
         String zone;
 
-        @Option(names = "--expires", paramLabel = "TIME", description = "When it ends, " + TimeArgument.FORMS + ".")
+        @Option(
+                names = "--expires",
+                paramLabel = "TIME",
+                description =
+                        "When it ends, " + TimeArgument.FORMS + ". That counts as a limit, unless you add --unlimited.")
         @Nullable
         String expires;
 
         @Option(
                 names = "--unlimited",
                 description =
-                        "Let it sign for any account and amount, for ever. A token that signs needs this or a limit.")
+                        "Let it sign for any account and amount, for ever or until it --expires. A token that signs needs this or a limit. Only such a token can rekey or clear.")
         boolean unlimited;
 
         @Mixin
@@ -140,7 +144,12 @@ final class TokenCommand extends BaseCommand {
                 throw new SetupException("--may takes read, send, route, pay, open, freeze, issue, rekey or sign");
             }
             var grant = new TokenGrant(
-                    Set.copyOf(rights), accounts(), amounts("--ceiling", ceilings), amounts("--daily", daily), zone());
+                    Set.copyOf(rights),
+                    accounts(),
+                    amounts("--ceiling", ceilings),
+                    amounts("--daily", daily),
+                    zone(),
+                    expires != null && !unlimited);
             if (!(ceilings.isEmpty() && daily.isEmpty())
                     && Stream.of(Permission.ROUTE, Permission.PAY, Permission.ISSUE)
                             .noneMatch(grant::may)) {
@@ -148,7 +157,7 @@ final class TokenCommand extends BaseCommand {
             }
             Optional<Instant> end =
                     Optional.ofNullable(expires).map(time -> TimeArgument.ahead(time, System.currentTimeMillis()));
-            requireLimitsOrUnlimited(grant, grant.isLimited() || end.isPresent());
+            requireLimitsOrUnlimited(grant);
             GatewayConfig config = GatewayConfig.of(common.dir());
             try (LedgerAccess ledger = LedgerAccess.open(common.dir())) {
                 if (ClientId.isObserver(ledger.defaultMember())) {
@@ -175,11 +184,11 @@ final class TokenCommand extends BaseCommand {
             }
         }
 
-        private void requireLimitsOrUnlimited(TokenGrant grant, boolean hasLimit) {
-            if (unlimited && hasLimit) {
-                throw new SetupException("give either --unlimited or limits");
+        private void requireLimitsOrUnlimited(TokenGrant grant) {
+            if (unlimited && grant.isLimited()) {
+                throw new SetupException("give either --unlimited, or limits on its accounts and amounts");
             }
-            if (!unlimited && !hasLimit && grant.rights().stream().anyMatch(Permission::signs)) {
+            if (!unlimited && !grant.isLimited() && grant.rights().stream().anyMatch(Permission::signs)) {
                 throw new SetupException(
                         "whoever got this token could have anything signed that its rights allow, for ever."
                                 + " Limit it with --accounts, --ceiling, --daily or --expires, or say --unlimited");

@@ -1,0 +1,144 @@
+package granary.gateway.api;
+
+import granary.client.trade.ProofBundle;
+import granary.client.trade.Returns;
+import granary.gateway.access.Signatories;
+import granary.gateway.http.Problem;
+import granary.protocol.register.Account;
+import granary.protocol.register.Hold;
+import granary.protocol.transaction.AccountStatus;
+import granary.protocol.transaction.HoldId;
+import granary.protocol.transaction.NetPosition;
+import granary.protocol.transaction.Operation;
+import granary.protocol.transaction.StepAccounts;
+import granary.protocol.transaction.TransactionBody;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.LongConsumer;
+import java.util.stream.LongStream;
+
+/**
+ * Finds the mistakes in a bulk that has not begun: whatever the ledger shows can never settle, whatever the balances are.
+ * The bulk's other transactions would be paid around it. A freeze, like a lack of funds, may end before the transaction
+ * runs, and is the ledger's to judge. A single transaction is left to the ledger too, whose refusal has a receipt.
+ */
+final class BulkCheck {
+    private final Map<Long, Account> accounts;
+    private final Map<HoldId, Hold> holds;
+    private final ProofBundle records;
+
+    /** The accounts and assets that the bulk's transactions so far create. */
+    private final Set<Object> created = new HashSet<>();
+
+    /** The accounts and the holds that the bulk names must have been read. One that is not among them does not exist. */
+    BulkCheck(Map<Long, Account> accounts, Map<HoldId, Hold> holds, ProofBundle records) {
+        this.accounts = accounts;
+        this.holds = holds;
+        this.records = records;
+    }
+
+    /** Throws the first mistake of the bulk's next transaction. */
+    void requireSound(TransactionBody body) {
+        var changed = new HashMap<Long, AccountStatus>();
+        LongConsumer open = number -> requireNotClosed(number, changed);
+        for (Operation operation : body.operations()) {
+            switch (operation) {
+                case Operation.Transfer(long from, long to, var _) -> {
+                    if (from == to) {
+                        throw Problem.BAD_REQUEST.because("an account cannot pay itself");
+                    }
+                    LongStream.of(from, to).forEach(open);
+                }
+                case Operation.Return back -> {
+                    LongStream.of(back.from(), back.to()).forEach(open);
+                    if (back.amount()
+                            > Returns.payment(records, back.from(), back.sequence())
+                                    .entry()
+                                    .amount()) {
+                        throw Problem.BAD_AMOUNT.because("that is more than entry %d paid".formatted(back.sequence()));
+                    }
+                }
+                case Operation.PlaceHold terms ->
+                    LongStream.of(terms.from(), terms.to()).forEach(open);
+                case Operation.PostHold post -> {
+                    Operation.PlaceHold terms = active(body, post.hold());
+                    LongStream.of(terms.poster(), terms.to()).forEach(open);
+                }
+                // With the member's signature, a closed releaser is no obstacle.
+                case Operation.ReleaseHold release -> active(body, release.hold());
+                case Operation.Clear clear -> requireSound(body, clear, open);
+                case Operation.Issue issue -> open.accept(issue.to());
+                case Operation.Redeem redeem -> open.accept(redeem.from());
+                case Operation.DefineAsset define -> {
+                    open.accept(define.issuer());
+                    requireNew(
+                            define.asset(),
+                            "the asset",
+                            records.issuerOf(define.asset()).isPresent());
+                }
+                case Operation.OpenAccount opening -> {
+                    requireNew(opening.account(), "account", accounts.containsKey(opening.account()));
+                    changed.put(opening.account(), AccountStatus.OPEN);
+                }
+                case Operation.SetStatus(long number, AccountStatus status) -> {
+                    if (status != AccountStatus.CLOSED) {
+                        open.accept(number);
+                    }
+                    changed.put(number, status);
+                }
+                case Operation.Rekey rekey -> open.accept(rekey.account());
+                // An issuer's own account cannot be closed.
+                case Operation.IssuerControl control ->
+                    StepAccounts.named(control).forEach(open::accept);
+            }
+        }
+    }
+
+    private void requireSound(TransactionBody body, Operation.Clear clear, LongConsumer open) {
+        open.accept(clear.house());
+        Account house = accounts.get(clear.house());
+        for (NetPosition position : clear.positions()) {
+            open.accept(position.account());
+            Account account = accounts.get(position.account());
+            if (house != null && account != null && !account.asset().equals(house.asset())) {
+                throw Problem.WRONG_ASSET.because(
+                        "account %d does not hold %s".formatted(account.number(), house.asset()));
+            }
+            if (position.hold()
+                    .map(hold -> active(body, hold))
+                    .filter(terms -> terms.from() != position.account() || !terms.isCoverFor(clear.house()))
+                    .isPresent()) {
+                throw Problem.UNKNOWN_HOLD.because("%s is no hold of account %d for house %d"
+                        .formatted(position.hold().orElseThrow(), position.account(), clear.house()));
+            }
+        }
+    }
+
+    private void requireNotClosed(long number, Map<Long, AccountStatus> changed) {
+        AccountStatus status = Optional.ofNullable(changed.get(number))
+                .or(() -> Optional.ofNullable(accounts.get(number)).map(Account::status))
+                .orElseThrow(() -> Problem.UNKNOWN_ACCOUNT.because("there is no account " + number));
+        if (status == AccountStatus.CLOSED) {
+            throw Problem.ACCOUNT_CLOSED.because("account %d is closed".formatted(number));
+        }
+    }
+
+    private Operation.PlaceHold active(TransactionBody body, HoldId id) {
+        return Signatories.placedBy(body, id)
+                .or(() -> Optional.ofNullable(holds.get(id))
+                        .filter(hold -> hold.state() == Hold.State.ACTIVE)
+                        .map(Hold::terms))
+                .orElseThrow(
+                        () -> Problem.UNKNOWN_HOLD.because("the hold %s has ended, or was never placed".formatted(id)));
+    }
+
+    private void requireNew(Object name, String kind, boolean exists) {
+        if (exists || !created.add(name)) {
+            throw Problem.BAD_REQUEST.because(
+                    "%s %s %s".formatted(kind, name, exists ? "exists already" : "is made twice"));
+        }
+    }
+}
