@@ -45,9 +45,6 @@ public final class SpendingTotal {
         if (!grant.isLimited()) {
             return Map.of();
         }
-        if (!grant.coversEveryAccount()) {
-            Signatories.of(body, proofBundle).requireCoveredBy(grant);
-        }
         var moved = new HashMap<AssetId, BigDecimal>();
         ObjLongConsumer<AssetId> moving = (asset, minorUnits) ->
                 moved.merge(asset, BigDecimal.valueOf(minorUnits, proofBundle.scale(asset)), BigDecimal::add);
@@ -77,6 +74,9 @@ public final class SpendingTotal {
                         Operation.Rekey _,
                         Operation.IssuerControl _ -> {}
             }
+        }
+        if (!grant.coversEveryAccount()) {
+            Signatories.of(body, proofBundle).requireCoveredBy(grant);
         }
         moved.forEach(this::count);
         return moved;
