@@ -30,6 +30,10 @@ total is shown to everybody, and "YOUR" is only a mark on some of them. The word
 when the named keys could not sign for some party. An account that others can spend from or block is marked "SHARED"
 ([why](bugs/ways-in-review.md)).
 
+A restriction, a freeze, the ledger's version and the list of members change too, and each changes what a signature does. The words therefore state every case that the bytes allow,
+and never pick one by a proof ([B3217](bugs/B3217-old-proof-hid-a-consent.md)). A hold's name changes its meaning with the body's id, so a draft with a deadline may name none under its own ids
+([B3201](bugs/B3201-draft-acted-on-another-hold.md)). A clearing is signed only with the proof of each hold ([B3300](bugs/B3300-clearing-hid-a-lien.md)). `SignersWordsTest` runs hostile drafts on the real ledger.
+
 Retired keys can forge even those facts, so a reader that can reach the ledger [compares them with it](bugs/B2640-retired-keys-lifted-a-tokens-limits.md).
 
 A memo is the one text that the drafter controls. It is escaped down to printable ASCII, left-to-right letters and currency

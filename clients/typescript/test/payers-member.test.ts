@@ -60,6 +60,27 @@ test('a key has an outcome only for a client that names its member', async () =>
   await assert.rejects(statusOf(old, undefined), /needs the option "member"/);
 });
 
+test("a client that names another member than the gateway's sends no payment (B3227)", async () => {
+  const posted: unknown[] = [];
+  const gateway: typeof fetch = async (url, init) => {
+    if (init?.method === 'POST') posted.push(url);
+    return tipReply(url) ?? payerReply(url) ?? Response.json({ name: 'app', member: 44 });
+  };
+  const options = {
+    genesis: GENESIS,
+    gateway: 'http://gateway.test',
+    fetch: gateway,
+    now: () => NOW_MILLIS,
+    member: 40,
+  };
+  const client = new GranaryClient({ ...options, store: NO_STORE });
+  const answer = await client.transfer('february', { from: 1n, to: 2n, amount: 9n }, { timeoutMillis: 5000 });
+
+  assert.ok(answer.status === 'unknown');
+  assert.match(answer.cause.message, /this gateway is member 44's, but the option "member" is 40/);
+  assert.deepEqual(posted, []);
+});
+
 test('a voucher counts only if its epoch went on until lately (B2546)', async () => {
   const NOW = NOW_MILLIS + 3_600_000;
   const oldPayment = {

@@ -3,7 +3,7 @@ import type { Timing } from '../ledger/genesis.ts';
 import { windowOf, withTime } from '../ledger/id.ts';
 import { type Body, MAX_BODIES } from '../ledger/transaction.ts';
 
-const DAY_MILLIS = 86_400_000;
+export const DAY_MILLIS = 86_400_000;
 
 /**
  * All the bodies of a draft, from its first. They differ only in the time of their ids, their windows overlap by a

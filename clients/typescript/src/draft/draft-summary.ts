@@ -4,6 +4,7 @@ import { memberOfAsset } from '../ledger/asset.ts';
 import { windowOf } from '../ledger/id.ts';
 import { nameOfTicket } from '../ledger/ticket.ts';
 import { isHistoric } from '../proof/seal.ts';
+import { DAY_MILLIS } from './body-series.ts';
 import type { Draft } from './draft.ts';
 import { goodsInWords, memberName, sentenceOf } from './operation-descriptions.ts';
 import { type Party, partiesOf } from './parties.ts';
@@ -61,9 +62,15 @@ function windowInWords({ body, proofBundle, closesMillis }: Draft): string {
     return `It can run from ${instant(opensMillis)} to ${instant(closesMillis)}, and at no other time.`;
   }
   const time = (millis: number) => instant(millis).replace(/^(.*)T(.{8}).*$/, '$2 UTC on $1');
+  // Version 3 takes no call-off until a day before the deadline. No ledger goes back to an earlier version or time than its proofs show.
+  const earliestMillis = closesMillis - DAY_MILLIS;
+  const callingOff =
+    proofBundle.epoch.version >= 4 || earliestMillis <= (proofBundle.oldestMillis ?? 0)
+      ? 'Until it settles, any party that signs it can call it off.'
+      : `From ${time(earliestMillis)} until it settles, any party that signs it can call it off. BEFORE THEN NOBODY CAN, until the ledger runs version 4 of the protocol.`;
   return (
     `Its deadline is ${time(closesMillis)}. Once all have signed, whoever has this file can settle it, once, at any moment ` +
-    `from ${time(opensMillis)} until then. Until it settles, any party that signs it can call it off.`
+    `from ${time(opensMillis)} until then. ${callingOff}`
   );
 }
 

@@ -10,6 +10,8 @@ export interface Party {
   readonly name: string;
   /** The number by which a body names it as its origin. */
   readonly origin: bigint;
+  /** The member itself, or the account's. */
+  readonly member: number;
   readonly keys: Keyring;
 }
 
@@ -29,6 +31,7 @@ export function partiesOf({ operations, signers }: Body, referenced: ReferencedR
   const account = (number: bigint) => ({
     name: `account ${number}`,
     origin: number,
+    member: referenced.account(number).member,
     keys: referenced.account(number).keys,
   });
   const member = (number: number) => {
@@ -36,6 +39,7 @@ export function partiesOf({ operations, signers }: Body, referenced: ReferencedR
     return {
       name: `${safeText(name)} (member ${number})`,
       origin: originOfMember(number),
+      member: number,
       keys: { threshold: 1, keys: [clientKey] },
     };
   };

@@ -1,7 +1,7 @@
 /** Submits drafts, finds out what became of them, and calls them off. Any call may be repeated, through any gateway. */
 
 import type { Signer } from '../crypto/ed25519.ts';
-import { wellFormed } from '../errors.ts';
+import { NoAnswerError, wellFormed } from '../errors.ts';
 import type { Answer } from '../gateway/answer.ts';
 import type { GranaryClient } from '../gateway/client.ts';
 import { type CallOptions, within, withOwnSignal } from '../gateway/deadline.ts';
@@ -24,7 +24,7 @@ export type DraftOutcome =
 
 /** Sends nothing, and needs no signature. A draft without a deadline cannot be proven open, so this waits for its end. */
 export function draftOutcome(client: GranaryClient, draft: Draft, options?: CallOptions): Promise<DraftOutcome> {
-  return within(options, (signal) => lookUp(client, draft, { ...options, signal }));
+  return within(options, async (signal) => provenOf(await lookUp(client, draft, { ...options, signal })));
 }
 
 /** Sends whichever body of a fully signed draft can run now, unless the draft has ended. */
@@ -61,6 +61,15 @@ export async function cancelDraft(
   );
 }
 
+/**
+ * The proof that a ticket is unused is the record before it, which a gateway hides from a token for certain accounts. Such a draft is
+ * not proven open, but may be sent all the same, since the ledger lets only one transaction use the ticket.
+ */
+interface SaidOpen {
+  readonly status: 'said-open';
+  readonly timeMillis: number;
+}
+
 function sendWhileOpen(
   client: GranaryClient,
   draft: Draft,
@@ -70,41 +79,60 @@ function sendWhileOpen(
   return within(given, async (signal) => {
     const options = { ...given, signal };
     let ledgerMillis = 0;
-    let outcome = await lookUp(client, draft, options);
-    while (outcome.status === 'open') {
-      ledgerMillis = Math.max(ledgerMillis, outcome.timeMillis);
+    let found = await lookUp(client, draft, options);
+    while (found.status === 'open' || found.status === 'said-open') {
+      ledgerMillis = Math.max(ledgerMillis, found.timeMillis);
       if (ledgerMillis > draft.closesMillis) return search(client, draft, options);
       const answer = await client.submit(await dueAt(ledgerMillis), options);
-      if ('cause' in answer || (hasUsedTicket(answer) && isOf(draft, answer.key))) return decidedBy(answer);
-      outcome = await lookUp(client, draft, options);
-      if (answer.status === 'refused' && outcome.status === 'open') return { ...outcome, obstacle: answer.outcome };
+      if ('cause' in answer) return decidedBy(answer);
+      if (hasUsedTicket(answer)) return isOf(draft, answer.key) ? answer : { status: 'cancelled', by: answer.key };
+      found = await lookUp(client, draft, options);
+      if (answer.status === 'refused') return provenOf(found, answer.outcome);
       ledgerMillis = windowOf(answer.key.id, client.genesis.timing).closesMillis + 1;
     }
-    return outcome;
+    return found;
   });
 }
 
-async function lookUp(client: GranaryClient, draft: Draft, options: CallOptions): Promise<DraftOutcome> {
+function provenOf(found: DraftOutcome | SaidOpen, obstacle?: Outcome): DraftOutcome {
+  if (found.status !== 'said-open') return found.status === 'open' && obstacle ? { ...found, obstacle } : found;
+  const refusal = obstacle ? `this try was refused as ${obstacle}, and ` : '';
+  const cause = new NoAnswerError(`${refusal}the gateway says that the draft is open, but shows this token no proof`);
+  return { status: 'unknown', cause };
+}
+
+async function lookUp(client: GranaryClient, draft: Draft, options: CallOptions): Promise<DraftOutcome | SaidOpen> {
   const { ticket } = draft.body;
   if (ticket === undefined) return decidedBy(await client.outcome(draft.keys[0] as TransactionKey, options));
   try {
-    const { value: use, height, timeMillis } = await client.ticket(nameOfTicket(ticket), options);
-    if (use === undefined) {
-      return timeMillis <= draft.closesMillis
-        ? { status: 'open', height, timeMillis }
-        : await search(client, draft, options);
+    const read = await client.ticket(nameOfTicket(ticket), options).catch(unlessSaidUnused);
+    if (read?.value !== undefined) {
+      const { user } = read.value;
+      return isOf(draft, user) ? decidedBy(await client.outcome(user, options)) : { status: 'cancelled', by: user };
     }
-    return isOf(draft, use.user)
-      ? decidedBy(await client.outcome(use.user, options))
-      : { status: 'cancelled', by: use.user };
+    const { height, timeMillis } = read ?? (await client.book(draft.origin.member, options));
+    if (timeMillis > draft.closesMillis) return await search(client, draft, options);
+    return read === undefined ? { status: 'said-open', timeMillis } : { status: 'open', height, timeMillis };
   } catch (cause) {
     return { status: 'unknown', cause: cause instanceof Error ? cause : new Error(String(cause)) };
   }
 }
 
-/** After the deadline the register forgets the ticket, but every body has a receipt or an absence for ever. */
+function unlessSaidUnused(error: unknown): undefined {
+  if (!(error instanceof NoAnswerError && error.problem?.status === 404)) throw error;
+}
+
+/** After the deadline the register forgets the ticket, but every body has a receipt or an absence for ever. One that ran ends the search. */
 async function search(client: GranaryClient, draft: Draft, options: CallOptions): Promise<DraftOutcome> {
-  const answers = await Promise.all(draft.keys.map((key) => client.outcome(key, withOwnSignal(options))));
+  const found = new AbortController();
+  const signal = AbortSignal.any([found.signal, ...(options.signal ? [options.signal] : [])]);
+  const answers = await Promise.all(
+    draft.keys.map(async (key) => {
+      const answer = await client.outcome(key, withOwnSignal({ ...options, signal }));
+      if (hasUsedTicket(answer)) found.abort();
+      return answer;
+    }),
+  );
   const deciding = answers.find(hasUsedTicket) ?? answers.find((answer) => 'cause' in answer);
   return deciding === undefined ? { status: 'expired' } : decidedBy(deciding);
 }

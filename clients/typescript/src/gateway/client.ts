@@ -30,6 +30,7 @@ import { type Answer, answerIn, requirePresent } from './answer.ts';
 import { type CallOptions, within } from './deadline.ts';
 import { Floor } from './floor.ts';
 import { entriesOf } from './follow.ts';
+import { GatewayMember } from './gateway-member.ts';
 import { askAcrossEpochs, fetchHandovers } from './handovers.ts';
 import { type KeyedAnswer, keyedAnswerIn, type TransferOrder } from './keyed-transfer.ts';
 import { Link, proofIn, type Question, type Reply } from './link.ts';
@@ -77,7 +78,7 @@ export class GranaryClient {
   readonly #orderersTime: OrderersTime;
   readonly #scales = new PayerScales(this);
   readonly #handovers: StoredHandovers;
-  readonly #member: number | undefined;
+  readonly #member: GatewayMember;
   #mayLackHandover = false;
 
   constructor(options: ClientOptions) {
@@ -88,7 +89,7 @@ export class GranaryClient {
     this.#handovers = new StoredHandovers(this.genesis, options.store);
     this.#now = options.now ?? Date.now;
     this.#orderersTime = new OrderersTime(this.#link, this.genesis, this.#now);
-    this.#member = options.member;
+    this.#member = new GatewayMember(this.#link, options.member);
   }
 
   /** The highest height that this client, or one that shares its store, has seen saved or read. */
@@ -127,9 +128,10 @@ export class GranaryClient {
   async transfer(key: string, order: TransferOrder, options?: CallOptions): Promise<KeyedAnswer> {
     wellFormed(/^[ -~]{1,255}$/.test(key), 'a payment key has 1 to 255 ASCII characters');
     for (const number of [order.from, order.to, order.amount]) encode(i64, number);
-    const member = this.#requireMember();
+    const member = this.#member.number;
     return this.#keyed(options, async (signal) => {
       const scale = await this.#scales.of(order.from, { ...options, signal });
+      await this.#member.requireSame(signal);
       const amount = formatAmount(order.amount, scale);
       const { from, to, reference } = order;
       return {
@@ -144,15 +146,18 @@ export class GranaryClient {
 
   /** Asks what a key has paid, and never pays. For an unused key the answer is `unknown`, with a problem of status 404. */
   async keyOutcome(key: string, options?: CallOptions): Promise<KeyedAnswer> {
-    const member = this.#requireMember();
-    return this.#keyed(options, async () => ({
-      about: `payment key ${key}`,
-      // In a path, the keys "." and ".." would name a folder, however they were encoded.
-      path: /^\.\.?$/.test(key)
-        ? `/v1/keys?key=${key}&voucher=true`
-        : `/v1/keys/${encodeURIComponent(key)}?voucher=true`,
-      believe: (reply) => keyedAnswerIn(this.genesis, reply, { key, member }),
-    }));
+    const member = this.#member.number;
+    return this.#keyed(options, async (signal) => {
+      await this.#member.requireSame(signal);
+      return {
+        about: `payment key ${key}`,
+        // In a path, the keys "." and ".." would name a folder, however they were encoded.
+        path: /^\.\.?$/.test(key)
+          ? `/v1/keys?key=${key}&voucher=true`
+          : `/v1/keys/${encodeURIComponent(key)}?voucher=true`,
+        believe: (reply) => keyedAnswerIn(this.genesis, reply, { key, member }),
+      };
+    });
   }
 
   /** The value is undefined if it is proven that there is no such account. */
@@ -281,7 +286,7 @@ export class GranaryClient {
 
   /**
    * A payee's receipt for the transaction that made an entry of a feed or a statement, with all its entries in that account.
-   * An expiry has none. The proof is at or above the floor, but may be of any age. To keep it, give it to `writePaymentFile`.
+   * An expiry has none. Its account is as fresh as any read. To keep it, give it to `writePaymentFile`.
    */
   async receipt(
     entry: Pick<Entry, 'account' | 'sequence'>,
@@ -296,7 +301,9 @@ export class GranaryClient {
       holds(value.entries.some(isAsked), 'wrong-subject', 'the receipt is of another entry');
       requirePresent(isHistoric(this.genesis, sealsOfPayment(proof)));
       requireAtFloor(value.height, floor);
-      const times = [...sealsOfPayment(proof).map((seal) => seal.attestation), ...value.entries];
+      const [ofAccount, ...others] = sealsOfPayment(proof).map((seal) => seal.attestation);
+      this.#requireFresh(ofAccount?.timeMillis ?? 0);
+      const times = [ofAccount ?? [], others, value.entries].flat();
       await this.#orderersTime.require(Math.max(...times.map(({ timeMillis }) => timeMillis)), deadline);
       return { value, proof };
     };
@@ -325,15 +332,6 @@ export class GranaryClient {
   #subjectOf(selection: Selection, options: CallOptions): Promise<Reading<unknown>> {
     if (selection.type === 'holds') return this.account(selection.account, options);
     return selection.type === 'holders' ? this.asset(selection.asset, options) : this.book(selection.member, options);
-  }
-
-  /** Any member's customer can use up a key of the same name there, so an outcome means nothing without its member. */
-  #requireMember(): number {
-    wellFormed(
-      this.#member !== undefined,
-      'a payment key needs the option "member": the number of the gateway\'s member',
-    );
-    return this.#member;
   }
 
   async #ask<T>(question: Question<T>, deadline: AbortSignal): Promise<T> {
@@ -434,14 +432,18 @@ export class GranaryClient {
       if (read === undefined) return undefined;
       requirePresent(read.historic);
       requireAtFloor(read.height, floor);
-      // No lie: the ledger may be standing still, or our clock may be wrong.
-      if (read.timeMillis < this.#now() - MAX_SEAL_AGE_MILLIS) throw new NoAnswerError('its proof is over 30 s old');
+      this.#requireFresh(read.timeMillis);
       await this.#orderersTime.require(read.timeMillis, deadline);
       return read;
     };
     const read = await this.#askAtFloor({ about, path, maxBytes }, believeAt, options);
     await this.#floor.raiseToProven(read.height);
     return read;
+  }
+
+  /** An old seal is no lie: the ledger may be standing still, or our clock may be wrong. */
+  #requireFresh(sealMillis: number): void {
+    if (sealMillis < this.#now() - MAX_SEAL_AGE_MILLIS) throw new NoAnswerError('its proof is over 30 s old');
   }
 
   async #answer(

@@ -29,7 +29,7 @@ export interface KeyedQuestion {
   readonly order?: TransferOrder;
 }
 
-/** Returns the proven outcome in a reply. It must be of this key of the payer's member, and make no other payment. */
+/** Returns the proven outcome in a reply. It must be of this key of the gateway's member, and make no other payment. */
 export async function keyedAnswerIn(
   genesis: Genesis,
   reply: Reply,
@@ -47,7 +47,7 @@ export async function keyedAnswerIn(
     holds(isOrdered, 'wrong-subject', 'the transaction is another payment');
     return memberVouchingIn(genesis, result, asked.key, transaction.key.bodyHash, verify);
   });
-  requirePayersMember(member, asked);
+  requireAskedMember(member, asked);
   return { transaction, member, ...answer };
 }
 
@@ -56,12 +56,16 @@ function answerWithoutTransaction(genesis: Genesis, result: Reply, asked: KeyedQ
   if (result.voucher === undefined) return undefined;
   if (result.body_hash !== undefined) throw unprovable("it no longer has the key's transaction");
   const member = memberVouchingIn(genesis, result, asked.key, ZERO_HASH);
-  requirePayersMember(member, asked);
+  requireAskedMember(member, asked);
   return { status: 'cancelled', member };
 }
 
-function requirePayersMember(member: number, asked: KeyedQuestion): void {
-  holds(member === asked.member, 'wrong-subject', `the key is member ${member}'s`);
+function requireAskedMember(member: number, asked: KeyedQuestion): void {
+  holds(
+    member === asked.member,
+    'wrong-subject',
+    `the key is member ${member}'s, and the option "member" is ${asked.member}`,
+  );
 }
 
 /** A payment across banks has two legs, of which the first leaves the payer and the second reaches the payee. */

@@ -94,6 +94,10 @@ export class Epoch {
     );
   }
 
+  get version(): number {
+    return this.#terms.version;
+  }
+
   /** This release can check the handovers of a later version, but cannot tell what its proofs mean. */
   requireKnownVersion(): void {
     if (this.#terms.version <= NEWEST_PROTOCOL_VERSION) return;

@@ -22,6 +22,7 @@ import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -105,6 +106,25 @@ class SettlementIT {
                 .isEqualTo(checks);
         assertThat(granary.offline("status").done().findValuesAsString("state")).containsOnly("ready");
         granary.run("transfer --from 1 --to 2 --amount 1 --executor 3").done();
+    }
+
+    /** B3226. */
+    @Test
+    void openingsThatWaitOrRaceAllGetNumbersOfTheirOwn() {
+        List<String> files = List.of("~/first-opening.json", "~/second-opening.json");
+        for (String file : files) {
+            granary.run("account open --member 17 --asset UNIT@0 --until +1h --draft %s", file)
+                    .done();
+            granary.offline("trade sign %s --yes", file).done();
+        }
+
+        Stream.generate(() -> CompletableFuture.supplyAsync(
+                        () -> granary.run("account open --member 17 --asset UNIT@0"), Thread::startVirtualThread))
+                .limit(4)
+                .toList()
+                .forEach(racing -> racing.join().done());
+
+        files.forEach(file -> granary.run("trade submit %s", file).done());
     }
 
     @Test

@@ -55,7 +55,7 @@ public record DraftRoutes(GatewayServices services, Wallet wallet) implements Ro
         ProofBundle whole = services.proofBundle(call);
         var proofs = new ArrayList<RecordProof>();
         ProofBundle proofBundle = visibleTo(call.grant(), whole, proofs);
-        List<Operation> operations = OperationJson.read(fields.list("operations"), proofBundle);
+        List<Operation> operations = OperationJson.readForDraft(fields.list("operations"), proofBundle);
         // The ledger's time decides when a window opens and closes, and the gateway's clock may be wrong.
         long nowMillis = whole.proofOf(new RecordKey.OfBook(services.member()))
                 .seal()

@@ -27,7 +27,7 @@ public record TokenRoutes(GatewayServices services) implements RouteGroup {
                         left -> services.client().record(new RecordKey.OfBook(services.member()), left),
                         reading -> reading.proof().seal().height());
         TokenGrant grant = call.grant();
-        ObjectNode json = Json.object().put("name", call.callerName());
+        ObjectNode json = Json.object().put("name", call.callerName()).put("member", services.member());
         grant.rights().stream().sorted().map(String::valueOf).forEach(json.putArray("rights")::add);
         grant.accounts().stream().sorted().forEach(json.putArray("accounts")::add);
         ArrayNode ceilings = json.putArray("ceilings");

@@ -3845,6 +3845,7 @@ function partiesOf({ operations, signers }, referenced) {
   const account = (number) => ({
     name: `account ${number}`,
     origin: number,
+    member: referenced.account(number).member,
     keys: referenced.account(number).keys
   });
   const member = (number) => {
@@ -3852,6 +3853,7 @@ function partiesOf({ operations, signers }, referenced) {
     return {
       name: `${safeText(name)} (member ${number})`,
       origin: originOfMember(number),
+      member: number,
       keys: { threshold: 1, keys: [clientKey] }
     };
   };
@@ -4582,7 +4584,9 @@ function windowInWords({ body, proofBundle, closesMillis }) {
     return `It can run from ${instant(opensMillis)} to ${instant(closesMillis)}, and at no other time.`;
   }
   const time = (millis) => instant(millis).replace(/^(.*)T(.{8}).*$/, "$2 UTC on $1");
-  return `Its deadline is ${time(closesMillis)}. Once all have signed, whoever has this file can settle it, once, at any moment from ${time(opensMillis)} until then. Until it settles, any party that signs it can call it off.`;
+  const earliestMillis = closesMillis - DAY_MILLIS;
+  const callingOff = proofBundle.epoch.version >= 4 || earliestMillis <= (proofBundle.oldestMillis ?? 0) ? "Until it settles, any party that signs it can call it off." : `From ${time(earliestMillis)} until it settles, any party that signs it can call it off. BEFORE THEN NOBODY CAN, until the ledger runs version 4 of the protocol.`;
+  return `Its deadline is ${time(closesMillis)}. Once all have signed, whoever has this file can settle it, once, at any moment from ${time(opensMillis)} until then. ${callingOff}`;
 }
 function cautionsOn({ body, proofBundle, lacksProofsOfHolds }, parties) {
   const cautions = [
@@ -4747,7 +4751,7 @@ function checkExpiry(genesis, key, executors, epoch = genesis.epoch) {
 
 // src/draft/settling.ts
 function draftOutcome(client, draft, options) {
-  return within(options, (signal) => lookUp(client, draft, { ...options, signal }));
+  return within(options, async (signal) => provenOf(await lookUp(client, draft, { ...options, signal })));
 }
 async function submitDraft(client, draft, options) {
   const first = draft.transaction(draft.keys[0]);
@@ -4778,34 +4782,55 @@ function sendWhileOpen(client, draft, given, dueAt) {
   return within(given, async (signal) => {
     const options = { ...given, signal };
     let ledgerMillis = 0;
-    let outcome = await lookUp(client, draft, options);
-    while (outcome.status === "open") {
-      ledgerMillis = Math.max(ledgerMillis, outcome.timeMillis);
+    let found = await lookUp(client, draft, options);
+    while (found.status === "open" || found.status === "said-open") {
+      ledgerMillis = Math.max(ledgerMillis, found.timeMillis);
       if (ledgerMillis > draft.closesMillis) return search(client, draft, options);
       const answer = await client.submit(await dueAt(ledgerMillis), options);
-      if ("cause" in answer || hasUsedTicket(answer) && isOf(draft, answer.key)) return decidedBy(answer);
-      outcome = await lookUp(client, draft, options);
-      if (answer.status === "refused" && outcome.status === "open") return { ...outcome, obstacle: answer.outcome };
+      if ("cause" in answer) return decidedBy(answer);
+      if (hasUsedTicket(answer)) return isOf(draft, answer.key) ? answer : { status: "cancelled", by: answer.key };
+      found = await lookUp(client, draft, options);
+      if (answer.status === "refused") return provenOf(found, answer.outcome);
       ledgerMillis = windowOf(answer.key.id, client.genesis.timing).closesMillis + 1;
     }
-    return outcome;
+    return found;
   });
+}
+function provenOf(found, obstacle) {
+  if (found.status !== "said-open") return found.status === "open" && obstacle ? { ...found, obstacle } : found;
+  const refusal = obstacle ? `this try was refused as ${obstacle}, and ` : "";
+  const cause = new NoAnswerError(`${refusal}the gateway says that the draft is open, but shows this token no proof`);
+  return { status: "unknown", cause };
 }
 async function lookUp(client, draft, options) {
   const { ticket } = draft.body;
   if (ticket === void 0) return decidedBy(await client.outcome(draft.keys[0], options));
   try {
-    const { value: use, height, timeMillis } = await client.ticket(nameOfTicket(ticket), options);
-    if (use === void 0) {
-      return timeMillis <= draft.closesMillis ? { status: "open", height, timeMillis } : await search(client, draft, options);
+    const read = await client.ticket(nameOfTicket(ticket), options).catch(unlessSaidUnused);
+    if (read?.value !== void 0) {
+      const { user } = read.value;
+      return isOf(draft, user) ? decidedBy(await client.outcome(user, options)) : { status: "cancelled", by: user };
     }
-    return isOf(draft, use.user) ? decidedBy(await client.outcome(use.user, options)) : { status: "cancelled", by: use.user };
+    const { height, timeMillis } = read ?? await client.book(draft.origin.member, options);
+    if (timeMillis > draft.closesMillis) return await search(client, draft, options);
+    return read === void 0 ? { status: "said-open", timeMillis } : { status: "open", height, timeMillis };
   } catch (cause) {
     return { status: "unknown", cause: cause instanceof Error ? cause : new Error(String(cause)) };
   }
 }
+function unlessSaidUnused(error) {
+  if (!(error instanceof NoAnswerError && error.problem?.status === 404)) throw error;
+}
 async function search(client, draft, options) {
-  const answers = await Promise.all(draft.keys.map((key) => client.outcome(key, withOwnSignal(options))));
+  const found = new AbortController();
+  const signal = AbortSignal.any([found.signal, ...options.signal ? [options.signal] : []]);
+  const answers = await Promise.all(
+    draft.keys.map(async (key) => {
+      const answer = await client.outcome(key, withOwnSignal({ ...options, signal }));
+      if (hasUsedTicket(answer)) found.abort();
+      return answer;
+    })
+  );
   const deciding = answers.find(hasUsedTicket) ?? answers.find((answer) => "cause" in answer);
   return deciding === void 0 ? { status: "expired" } : decidedBy(deciding);
 }
@@ -5857,6 +5882,40 @@ async function* entriesOf(pageAt, cursor, signal) {
   }
 }
 
+// src/gateway/gateway-member.ts
+var GatewayMember = class {
+  constructor(link, given) {
+    this.link = link;
+    this.given = given;
+  }
+  link;
+  given;
+  #isChecked = false;
+  get number() {
+    wellFormed(
+      this.given !== void 0,
+      `a payment key needs the option "member": the number of the gateway's member`
+    );
+    return this.given;
+  }
+  /**
+   * Throws if the gateway says that it is another member's, since it would then pay and its answer could not be believed.
+   * This only catches a caller's mistake. Every answer is checked whatever the gateway says here, or if it says nothing.
+   */
+  async requireSame(deadline) {
+    if (this.#isChecked) return;
+    const said = await this.link.exchange({ path: "/v1/token" }, deadline).catch((error) => {
+      if (!(error instanceof NoAnswerError)) throw error;
+    });
+    const member = said?.reply.member;
+    wellFormed(
+      typeof member !== "number" || member === this.number,
+      `this gateway is member ${member}'s, but the option "member" is ${this.number}, so this call sent nothing. That option names the gateway's member, who need not be the payer's`
+    );
+    this.#isChecked = said !== void 0 && said.status < 500 && said.status !== 429;
+  }
+};
+
 // src/gateway/handovers.ts
 var MAX_BYTES3 = 64 * 2 ** 20;
 function askAcrossEpochs(link, genesis, question, deadline) {
@@ -5918,7 +5977,7 @@ async function keyedAnswerIn(genesis, reply, asked) {
     holds(isOrdered, "wrong-subject", "the transaction is another payment");
     return memberVouchingIn(genesis, result, asked.key, transaction.key.bodyHash, verify);
   });
-  requirePayersMember(member, asked);
+  requireAskedMember(member, asked);
   return { transaction, member, ...answer };
 }
 function answerWithoutTransaction(genesis, result, asked) {
@@ -5926,11 +5985,15 @@ function answerWithoutTransaction(genesis, result, asked) {
   if (result.voucher === void 0) return void 0;
   if (result.body_hash !== void 0) throw unprovable("it no longer has the key's transaction");
   const member = memberVouchingIn(genesis, result, asked.key, ZERO_HASH);
-  requirePayersMember(member, asked);
+  requireAskedMember(member, asked);
   return { status: "cancelled", member };
 }
-function requirePayersMember(member, asked) {
-  holds(member === asked.member, "wrong-subject", `the key is member ${member}'s`);
+function requireAskedMember(member, asked) {
+  holds(
+    member === asked.member,
+    "wrong-subject",
+    `the key is member ${member}'s, and the option "member" is ${asked.member}`
+  );
 }
 function pays({ body }, { from, to, amount, reference = "" }) {
   const legs = body.operations.flatMap((leg) => leg.type === "transfer" && leg.amount === amount ? leg : []);
@@ -6102,7 +6165,7 @@ var GranaryClient = class {
     this.#handovers = new StoredHandovers(this.genesis, options.store);
     this.#now = options.now ?? Date.now;
     this.#orderersTime = new OrderersTime(this.#link, this.genesis, this.#now);
-    this.#member = options.member;
+    this.#member = new GatewayMember(this.#link, options.member);
   }
   /** The highest height that this client, or one that shares its store, has seen saved or read. */
   async floor() {
@@ -6136,9 +6199,10 @@ var GranaryClient = class {
   async transfer(key, order, options) {
     wellFormed(/^[ -~]{1,255}$/.test(key), "a payment key has 1 to 255 ASCII characters");
     for (const number of [order.from, order.to, order.amount]) encode(i64, number);
-    const member = this.#requireMember();
+    const member = this.#member.number;
     return this.#keyed(options, async (signal) => {
       const scale2 = await this.#scales.of(order.from, { ...options, signal });
+      await this.#member.requireSame(signal);
       const amount = formatAmount(order.amount, scale2);
       const { from, to, reference } = order;
       return {
@@ -6152,13 +6216,16 @@ var GranaryClient = class {
   }
   /** Asks what a key has paid, and never pays. For an unused key the answer is `unknown`, with a problem of status 404. */
   async keyOutcome(key, options) {
-    const member = this.#requireMember();
-    return this.#keyed(options, async () => ({
-      about: `payment key ${key}`,
-      // In a path, the keys "." and ".." would name a folder, however they were encoded.
-      path: /^\.\.?$/.test(key) ? `/v1/keys?key=${key}&voucher=true` : `/v1/keys/${encodeURIComponent(key)}?voucher=true`,
-      believe: (reply) => keyedAnswerIn(this.genesis, reply, { key, member })
-    }));
+    const member = this.#member.number;
+    return this.#keyed(options, async (signal) => {
+      await this.#member.requireSame(signal);
+      return {
+        about: `payment key ${key}`,
+        // In a path, the keys "." and ".." would name a folder, however they were encoded.
+        path: /^\.\.?$/.test(key) ? `/v1/keys?key=${key}&voucher=true` : `/v1/keys/${encodeURIComponent(key)}?voucher=true`,
+        believe: (reply) => keyedAnswerIn(this.genesis, reply, { key, member })
+      };
+    });
   }
   /** The value is undefined if it is proven that there is no such account. */
   async account(number, options) {
@@ -6266,7 +6333,7 @@ var GranaryClient = class {
   }
   /**
    * A payee's receipt for the transaction that made an entry of a feed or a statement, with all its entries in that account.
-   * An expiry has none. The proof is at or above the floor, but may be of any age. To keep it, give it to `writePaymentFile`.
+   * An expiry has none. Its account is as fresh as any read. To keep it, give it to `writePaymentFile`.
    */
   async receipt(entry, options) {
     const believeAt = (floor) => async (reply, deadline) => {
@@ -6278,7 +6345,9 @@ var GranaryClient = class {
       holds(value.entries.some(isAsked), "wrong-subject", "the receipt is of another entry");
       requirePresent(isHistoric(this.genesis, sealsOfPayment(proof)));
       requireAtFloor(value.height, floor);
-      const times = [...sealsOfPayment(proof).map((seal) => seal.attestation), ...value.entries];
+      const [ofAccount, ...others] = sealsOfPayment(proof).map((seal) => seal.attestation);
+      this.#requireFresh(ofAccount?.timeMillis ?? 0);
+      const times = [ofAccount ?? [], others, value.entries].flat();
       await this.#orderersTime.require(Math.max(...times.map(({ timeMillis }) => timeMillis)), deadline);
       return { value, proof };
     };
@@ -6300,14 +6369,6 @@ var GranaryClient = class {
   #subjectOf(selection, options) {
     if (selection.type === "holds") return this.account(selection.account, options);
     return selection.type === "holders" ? this.asset(selection.asset, options) : this.book(selection.member, options);
-  }
-  /** Any member's customer can use up a key of the same name there, so an outcome means nothing without its member. */
-  #requireMember() {
-    wellFormed(
-      this.#member !== void 0,
-      `a payment key needs the option "member": the number of the gateway's member`
-    );
-    return this.#member;
   }
   async #ask(question, deadline) {
     await this.#handovers.load();
@@ -6384,13 +6445,17 @@ var GranaryClient = class {
       if (read2 === void 0) return void 0;
       requirePresent(read2.historic);
       requireAtFloor(read2.height, floor);
-      if (read2.timeMillis < this.#now() - MAX_SEAL_AGE_MILLIS) throw new NoAnswerError("its proof is over 30 s old");
+      this.#requireFresh(read2.timeMillis);
       await this.#orderersTime.require(read2.timeMillis, deadline);
       return read2;
     };
     const read = await this.#askAtFloor({ about, path, maxBytes }, believeAt, options);
     await this.#floor.raiseToProven(read.height);
     return read;
+  }
+  /** An old seal is no lie: the ledger may be standing still, or our clock may be wrong. */
+  #requireFresh(sealMillis) {
+    if (sealMillis < this.#now() - MAX_SEAL_AGE_MILLIS) throw new NoAnswerError("its proof is over 30 s old");
   }
   async #answer(key, request, options, sent) {
     const about = `transaction ${key.id}`;
@@ -6512,6 +6577,9 @@ var Epoch = class _Epoch {
       },
       (written) => written.slice()
     );
+  }
+  get version() {
+    return this.#terms.version;
   }
   /** This release can check the handovers of a later version, but cannot tell what its proofs mean. */
   requireKnownVersion() {

@@ -146,6 +146,14 @@ public final class Draft {
 
     /** Drafts a body again under another id. It names the same keys, as far as the accounts still have them, and proves each returned payment afresh. */
     public static Draft renewing(TransactionBody old, TransactionId id, ProofBundle proofBundle, Wallet wallet) {
+        for (Operation operation : old.operations()) {
+            if (operation instanceof Operation.OpenAccount opening
+                    && proofBundle.proofOf(opening.account()).account().isPresent()) {
+                throw Reason.MALFORMED.because(
+                        "it would open account %d, but another opening has taken that number. Make a new draft"
+                                .formatted(opening.account()));
+            }
+        }
         List<Party> parties = new RequiredSigners(
                         old.operations(), ReferencedRecords.of(old.operations(), proofBundle), old.signers())
                 .all();

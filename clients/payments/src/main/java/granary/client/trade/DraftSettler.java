@@ -138,15 +138,19 @@ public final class DraftSettler {
         List<CompletableFuture<Answer>> asked = draft.keys().stream()
                 .map(key -> ledger.outcome(key, timeLeft.get()))
                 .toList();
-        boolean allAnswered = true;
-        for (CompletableFuture<Answer> each : asked) {
-            Answer answer = each.join();
-            if (usesTicket(answer)) {
-                return decidedBy(answer);
-            }
-            allAnswered &= !(answer instanceof Answer.Unknown);
+        // A receipt may come long before the earlier bodies' absences, which executors that have pruned must search
+        // for.
+        var ran = new CompletableFuture<Answer>();
+        CompletableFuture<?> all = CompletableFuture.allOf(asked.stream()
+                .map(each -> each.thenApply(answer -> usesTicket(answer) && ran.complete(answer)))
+                .toArray(CompletableFuture<?>[]::new));
+        CompletableFuture.anyOf(ran, all).join();
+        if (ran.isDone()) {
+            return decidedBy(ran.join());
         }
-        return allAnswered ? new DraftOutcome.Lapsed() : new DraftOutcome.Unanswered();
+        return asked.stream().map(CompletableFuture::join).anyMatch(Answer.Unknown.class::isInstance)
+                ? new DraftOutcome.Unanswered()
+                : new DraftOutcome.Lapsed();
     }
 
     private static Supplier<Duration> countingDown(Duration timeout) {

@@ -1,6 +1,7 @@
 package granary.client.trade;
 
 import granary.protocol.crypto.PublicKey;
+import granary.protocol.genesis.ProtocolVersions;
 import granary.protocol.register.Account;
 import granary.protocol.register.Asset;
 import granary.protocol.register.RecordKey;
@@ -8,6 +9,7 @@ import granary.protocol.register.RecordProof;
 import granary.protocol.transaction.Keyring;
 import granary.protocol.transaction.Ticket;
 import granary.protocol.transaction.TransactionBody;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
@@ -15,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.IntStream;
 import tools.jackson.databind.node.ArrayNode;
@@ -103,9 +106,8 @@ public final class DraftSummary {
         Instant opens = Instant.ofEpochMilli(draft.opensMillis());
         Instant closes = Instant.ofEpochMilli(draft.closesMillis());
         return draft.hasDeadline()
-                ? ("Its deadline is %s. Once all have signed, whoever has this file can settle it, once, at any moment from %s until then."
-                                + " Until it settles, any party that signs it can call it off.")
-                        .formatted(TIME.format(closes), TIME.format(opens))
+                ? "Its deadline is %s. Once all have signed, whoever has this file can settle it, once, at any moment from %s until then. %s"
+                        .formatted(TIME.format(closes), TIME.format(opens), callingOff(closes))
                 : "It can run from %s to %s, and at no other time.".formatted(opens, closes);
     }
 
@@ -141,10 +143,7 @@ public final class DraftSummary {
                 .forEach(party -> cautions.add(
                         "WARNING: by its proofs, these keys cannot sign for %s. If it is yours now, they can."
                                 .formatted(party)));
-        draft.proofBundle().recordProofs().stream()
-                .filter(proof -> proof.key() instanceof RecordKey.OfAccount)
-                .mapToLong(proof -> proof.seal().timeMillis())
-                .min()
+        oldestKeysMillis()
                 .ifPresent(millis -> cautions.add(
                         "Keys are as proven at %s or later. Yours signs for every account above that it controls."
                                 .formatted(Instant.ofEpochMilli(millis))));
@@ -202,6 +201,23 @@ public final class DraftSummary {
             draft.signedForBy(key).forEach(party -> parties.add(party.toString()));
         }
         return json.put("words", text());
+    }
+
+    /** Version 3 takes no call-off until a day before the deadline. No ledger goes back to an earlier version or time than its proofs show. */
+    private String callingOff(Instant deadline) {
+        Instant earliest = deadline.minus(Duration.ofDays(1));
+        return referenced.epoch().version() >= ProtocolVersions.FOURTH
+                        || earliest.toEpochMilli() <= oldestKeysMillis().orElse(0)
+                ? "Until it settles, any party that signs it can call it off."
+                : "From %s until it settles, any party that signs it can call it off. BEFORE THEN NOBODY CAN, until the ledger runs version 4 of the protocol."
+                        .formatted(TIME.format(earliest));
+    }
+
+    private OptionalLong oldestKeysMillis() {
+        return draft.proofBundle().recordProofs().stream()
+                .filter(proof -> proof.key() instanceof RecordKey.OfAccount)
+                .mapToLong(proof -> proof.seal().timeMillis())
+                .min();
     }
 
     private List<String> heading() {

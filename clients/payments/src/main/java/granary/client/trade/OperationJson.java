@@ -33,9 +33,11 @@ import tools.jackson.databind.node.ObjectNode;
  */
 public final class OperationJson {
     private final ReferencedRecords referenced;
+    private final boolean waits;
 
-    private OperationJson(ReferencedRecords referenced) {
+    private OperationJson(ReferencedRecords referenced, boolean waits) {
         this.referenced = referenced;
+        this.waits = waits;
     }
 
     public static List<Operation> read(String json, ProofBundle proofBundle) {
@@ -44,6 +46,19 @@ public final class OperationJson {
 
     /** Each operation may name the accounts and assets that earlier ones make. */
     public static List<Operation> read(JsonNode list, ProofBundle proofBundle) {
+        return read(list, proofBundle, false);
+    }
+
+    /** Does the same for a draft that will wait for its signers, whose new accounts get {@link ProofBundle#spareAccount spare numbers}. */
+    public static List<Operation> readForDraft(JsonNode list, ProofBundle proofBundle) {
+        return read(list, proofBundle, true);
+    }
+
+    public static List<Operation> readForDraft(String json, ProofBundle proofBundle) {
+        return readForDraft(StrictJsonObject.parse(json), proofBundle);
+    }
+
+    private static List<Operation> read(JsonNode list, ProofBundle proofBundle, boolean waits) {
         if (!list.isArray() || list.isEmpty()) {
             throw Reason.MALFORMED.because("the operations must be a JSON list, and not an empty one");
         }
@@ -51,7 +66,7 @@ public final class OperationJson {
             throw Reason.TOO_LARGE.because(
                     "a transaction has at most " + TransactionBody.MAX_OPERATIONS + " operations");
         }
-        var reader = new OperationJson(new ReferencedRecords(proofBundle));
+        var reader = new OperationJson(new ReferencedRecords(proofBundle), waits);
         var operations = new ArrayList<Operation>();
         for (JsonNode item : list) {
             try {
@@ -65,7 +80,7 @@ public final class OperationJson {
 
     /** Writes the operations in the form that {@link #read} takes. */
     public static ArrayNode write(TransactionBody body, ProofBundle proofBundle) {
-        var writer = new OperationJson(ReferencedRecords.of(body, proofBundle));
+        var writer = new OperationJson(ReferencedRecords.of(body, proofBundle), false);
         ArrayNode list = JsonNodeFactory.instance.arrayNode();
         body.operations().forEach(operation -> list.add(writer.write(operation)));
         return list;
@@ -184,7 +199,7 @@ public final class OperationJson {
             throw Reason.MALFORMED.because(
                     "give either \"account\", the new number, or \"member\" for its next number");
         }
-        return in.has("account") ? in.account("account") : referenced.nextAccount(in.small("member"));
+        return in.has("account") ? in.account("account") : referenced.nextAccount(in.small("member"), waits);
     }
 
     private static AssetId asset(StrictJsonObject in) {

@@ -2,6 +2,7 @@ package granary.client.trade;
 
 import granary.client.GranaryClient;
 import granary.client.trade.TradeException.Reason;
+import granary.protocol.genesis.AccountNumbering;
 import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.register.Account;
@@ -27,6 +28,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -102,7 +104,7 @@ public final class ProofBundle implements StepAccounts.Records {
     }
 
     private static final int READS_AT_ONCE = 256;
-
+    private static final int SPARE_NUMBERS = 1 << 20;
     private static final Entries NO_ENTRIES = (_, _) -> Optional.empty();
 
     private final Genesis genesis;
@@ -274,6 +276,16 @@ public final class ProofBundle implements StepAccounts.Records {
                 .record(MemberBook.class)
                 .orElse(MemberBook.empty(member))
                 .nextAccount(epoch());
+    }
+
+    /**
+     * Returns a number for an opening that will wait for its signers. Nothing on the ledger reserves a number, so it is drawn from the
+     * member's next million, where neither another draft nor an opening meanwhile is likely to take it.
+     */
+    public long spareAccount(int member) {
+        AccountNumbering numbering = epoch().numbering();
+        long skipped = ThreadLocalRandom.current().nextLong(1, SPARE_NUMBERS) * numbering.stepOf(member);
+        return numbering.nextAfter(member, nextAccount(member) + skipped - 1);
     }
 
     /** Makes an empty bundle that reads from this one, and so ends up with only the proofs that it was asked for. */

@@ -165,8 +165,10 @@ final class ReferencedRecords {
         return Returns.payment(proofBundle, account, sequence);
     }
 
-    long nextAccount(int member) {
-        long next = proofBundle.nextAccount(requireMember(member));
+    long nextAccount(int member, boolean waits) {
+        long next = waits
+                ? proofBundle.spareAccount(requireMember(member))
+                : proofBundle.nextAccount(requireMember(member));
         while (opened.containsKey(next)) {
             next = epoch().numbering().nextAfter(member, next);
         }

@@ -8,9 +8,18 @@ import granary.client.sign.Wallet;
 import granary.protocol.codec.Bytes;
 import granary.protocol.crypto.CommitteeSignatures;
 import granary.protocol.crypto.Ed25519;
+import granary.protocol.crypto.Hash;
+import granary.protocol.crypto.MerklePath;
 import granary.protocol.genesis.Timing;
 import granary.protocol.register.RecordKey;
 import granary.protocol.register.RecordProof;
+import granary.protocol.state.BlockRecord;
+import granary.protocol.state.Outcome;
+import granary.protocol.state.OutcomeProof;
+import granary.protocol.state.ProvenBlock;
+import granary.protocol.state.ProvenResult;
+import granary.protocol.state.Receipt;
+import granary.protocol.state.Result;
 import granary.protocol.transaction.Ticket;
 import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionBody;
@@ -24,7 +33,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 class DraftDeadlineTest {
     private static final String PAYMENT = "{'type':'transfer','from':1001,'to':1002,'amount':'5','asset':'USD@0'}";
@@ -34,8 +45,8 @@ class DraftDeadlineTest {
     private static final long LEDGER_MILLIS =
             Market.proofBundle().proofOf(1001).seal().timeMillis();
 
-    /** A ledger that has no ticket on file, and gives these answers in turn. The last is repeated. */
-    private record Scripted(List<Function<TransactionKey, Answer>> script, List<TransactionKey> asked)
+    /** A ledger that has no ticket on file, and gives these answers in turn. The last is repeated, and null never comes. */
+    private record Scripted(List<Function<TransactionKey, @Nullable Answer>> script, List<TransactionKey> asked)
             implements DraftSettler.Answers {
         @Override
         public CompletableFuture<RecordProof> record(RecordKey key, Duration timeout) {
@@ -50,8 +61,9 @@ class DraftDeadlineTest {
         @Override
         public CompletableFuture<Answer> outcome(TransactionKey key, Duration timeout) {
             asked.add(key);
-            return CompletableFuture.completedFuture(
-                    script.get(Math.min(asked.size(), script.size()) - 1).apply(key));
+            Answer answer =
+                    script.get(Math.min(asked.size(), script.size()) - 1).apply(key);
+            return answer == null ? new CompletableFuture<>() : CompletableFuture.completedFuture(answer);
         }
     }
 
@@ -115,6 +127,22 @@ class DraftDeadlineTest {
         assertThat(new DraftSettler(silentOnOne).outcome(draft, TIMEOUT)).isEqualTo(new DraftOutcome.Unanswered());
         assertThat(new DraftSettler(complete).outcome(draft, TIMEOUT)).isEqualTo(new DraftOutcome.Lapsed());
         assertThat(complete.asked()).isEqualTo(draft.keys());
+    }
+
+    /** B3249. */
+    @Test
+    @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void aLateBodysReceiptDecidesWithoutTheEarlierOnesAbsences() {
+        Draft draft = signed(LEDGER_MILLIS - HOUR, LEDGER_MILLIS - 1);
+        TransactionKey last = draft.keys().getLast();
+        var receipt = new Receipt(
+                new ProvenResult(new Result(last, Outcome.SETTLED), 0, MerklePath.EMPTY),
+                new ProvenBlock(new BlockRecord(1, Hash.ZERO, 1, 1, Hash.ZERO, 0, Hash.ZERO), MerklePath.EMPTY),
+                Market.proofBundle().proofOf(1001).seal());
+        Answer.Saved settled = Answer.Saved.of(last, OutcomeProof.own(receipt));
+        var ledger = new Scripted(List.of(key -> key.equals(last) ? settled : null), new ArrayList<>());
+
+        assertThat(new DraftSettler(ledger).outcome(draft, TIMEOUT)).isEqualTo(new DraftOutcome.Ran(settled));
     }
 
     private static Answer expired(TransactionKey key) {

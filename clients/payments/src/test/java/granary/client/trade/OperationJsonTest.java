@@ -28,6 +28,34 @@ class OperationJsonTest {
             {'type':'clear','house':1002,'asset':'USD@0','positions':[{'account':1001,'amount':'-1.5','hold':'%3$s'},{'account':77,'amount':'1.5'}]},
             {'type':'release-hold','hold':'%3$s'}""".formatted(Market.key("ann"), Market.key("thief"), Market.LIEN);
 
+    /** B3226. */
+    @Test
+    void openingsThatWaitInDraftsLeaveTheNextNumberFreeAndDoNotAllShareAnother() {
+        String terms = "[{'type':'open-account','member':0,'asset':'USD@0','keys':['%s']}]"
+                .formatted(Market.key("ann"))
+                .replace('\'', '"');
+
+        List<Long> numbers = Stream.generate(() -> OperationJson.readForDraft(terms, Market.proofBundle()))
+                .limit(20)
+                .map(operations -> ((Operation.OpenAccount) operations.getFirst()).account())
+                .distinct()
+                .toList();
+
+        assertThat(numbers)
+                .hasSizeGreaterThan(15)
+                .allMatch(number -> number > Market.proofBundle().nextAccount(0));
+    }
+
+    @Test
+    void anOpeningWhoseNumberHasBeenTakenIsNotRenewed() {
+        Draft old = Market.draft(
+                "{'type':'open-account','account':1001,'asset':'USD@0','keys':['%s']}".formatted(Market.key("ann")),
+                "");
+
+        assertThatThrownBy(() -> Draft.renewing(old.body(), Market.ID, Market.proofBundle(), Market.EMPTY))
+                .hasMessageContaining("another opening has taken that number");
+    }
+
     @Test
     void everyKindOfOperationIsWrittenAsItIsRead() {
         Draft draft = Market.draft(EVERY_KIND, "");

@@ -7,8 +7,10 @@ import granary.protocol.message.ClientMessage.BlockResults;
 import granary.protocol.port.Network;
 import granary.protocol.transaction.TransactionKey;
 import java.util.BitSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.SequencedSet;
 import java.util.function.Predicate;
 
 /** Has the peers' history searched for the watches whose windows this executor has pruned. Each member has one search at a time. */
@@ -16,15 +18,23 @@ final class PrunedWatches {
     /** The watches that one search answers. */
     private static final int KEYS_PER_SEARCH = 256;
 
+    /** The latest absences that are remembered. A draft's outcome needs 128 at once, which may take longer to find than any caller waits. */
+    private static final int ABSENCES_KEPT = 16_384;
+
     private final Network network;
     private final PrunedOutcomes outcomes;
     private final Predicate<ConnectionWatches> isServed;
     private final BitSet searchingMembers = new BitSet();
+    private final SequencedSet<TransactionKey> absences = new LinkedHashSet<>();
 
     PrunedWatches(Network network, PrunedOutcomes outcomes, Predicate<ConnectionWatches> isServed) {
         this.network = network;
         this.outcomes = outcomes;
         this.isServed = isServed;
+    }
+
+    void add(ConnectionWatches watcher, List<TransactionKey> keys) {
+        keys.forEach(key -> (absences.contains(key) ? watcher.absent : watcher.pruned).add(key));
     }
 
     void startSearch(ConnectionWatches watcher, SealedHead sealed) {
@@ -64,6 +74,12 @@ final class PrunedWatches {
             watcher.pruned.remove(key);
             rival.ifPresent(proof -> ran(key, proof));
             (rival.isPresent() ? watcher.displaced : watcher.absent).add(key);
+            if (rival.isEmpty()) {
+                absences.addLast(key);
+                if (absences.size() > ABSENCES_KEPT) {
+                    absences.removeFirst();
+                }
+            }
         }
 
         @Override

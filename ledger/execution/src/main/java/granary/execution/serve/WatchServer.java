@@ -232,7 +232,7 @@ final class WatchServer {
         if (readView.isOpen() && watchers.containsKey(client)) {
             watcher.unsearched.addAll(done.unsearched());
             if (archive.excusedHeight() > 0) {
-                watcher.pruned.addAll(done.inGap());
+                pruned.add(watcher, done.inGap());
             }
             done.unproven().forEach(place -> watcher.due.add(place.pack()));
             done.found().forEach(found -> watcher.conclude(found.key(), found.idStatus()));

@@ -45,6 +45,7 @@ final class HostileDrafter {
             MARKET.seal().executors(),
             GENESIS);
     private static final Verifier VERIFIER = new Verifier(GENESIS, Ed25519.SCHEME);
+    private static final TransactionId FRESH = ChangingMarket.idOf(9);
     private static final long STRIDE_MILLIS = 285_000;
 
     record File(TransactionBody body, List<RecordProof> proofs) {
@@ -69,7 +70,7 @@ final class HostileDrafter {
     private HostileDrafter(long seed) {
         random = new SplittableRandom(seed);
         origin = pick(BORROWER, BORROWER, LENDER);
-        id = pick(LIEN.id(), ChangingMarket.idOf(9), ChangingMarket.idOf(9));
+        id = pick(LIEN.id(), FRESH, FRESH, FRESH.withTime(FRESH.timeMillis() + 2 * 86_400_000));
     }
 
     static File write(long seed) {

@@ -67,6 +67,38 @@ class SignersWordsTest {
         assertThat(settled).hasSize(TradeVectorsTest.kindsOf(Operation.class));
     }
 
+    /** B3218. This ledger runs version 3, which takes no call-off until a day before the deadline. */
+    @Test
+    void aPartyCanCallADraftOffAtOnceIfItIsToldSo() {
+        var outcomes = new HashSet<Outcome>();
+        LongStream.range(0, PUBLISHED)
+                .mapToObj(seed -> HostileDrafter.write(seed).read())
+                .flatMap(Optional::stream)
+                .filter(Draft::hasDeadline)
+                .forEach(draft -> {
+                    TransactionBody body = draft.body();
+                    Outcome outcome = new ChangingMarket(_ -> {})
+                            .run(new TransactionBody(
+                                    body.networkTag(),
+                                    ChangingMarket.idOf(20),
+                                    body.origin(),
+                                    ChangingMarket.KEYS,
+                                    List.of(),
+                                    "",
+                                    body.memo(),
+                                    null,
+                                    body.ticket()));
+                    outcomes.add(outcome);
+                    assertThat(DraftSummary.of(draft, Set.of()).window())
+                            .contains(
+                                    outcome == Outcome.SETTLED
+                                            ? "Until it settles, any party"
+                                            : "BEFORE THEN NOBODY CAN");
+                });
+
+        assertThat(outcomes).containsExactlyInAnyOrder(Outcome.SETTLED, Outcome.BAD_TICKET);
+    }
+
     /** TypeScript's words have no section of totals. */
     @Test
     void theRefusalsAndTheWordsAreThePublishedOnes() throws IOException {

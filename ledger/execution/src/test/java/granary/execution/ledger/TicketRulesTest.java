@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import granary.protocol.chain.BlockHeader;
 import granary.protocol.codec.Bytes;
 import granary.protocol.crypto.Hash;
+import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.ProtocolVersions;
 import granary.protocol.genesis.RecordLimits;
 import granary.protocol.register.RecordKey;
 import granary.protocol.state.Outcome;
@@ -17,6 +19,7 @@ import granary.testbed.sim.check.ReferenceExecution;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
@@ -67,9 +70,51 @@ class TicketRulesTest {
 
     @Test
     void aDeadlineIsAtMostADayAhead() {
-        assertThat(use(ticket(24 * HOUR + 2, 0L), 0)).isEqualTo(Outcome.BAD_TICKET);
-        assertThat(use(ticket(24 * HOUR + 1, 0L), 0)).isEqualTo(Outcome.SETTLED);
-        assertThat(use(new Ticket(Hash.ZERO, Long.MAX_VALUE, List.of(0L)), 0)).isEqualTo(Outcome.BAD_TICKET);
+        var payment = new Operation.Transfer(0, 1, 1);
+        assertThat(use(ticket(24 * HOUR + 2, 0L), 0, payment)).isEqualTo(Outcome.BAD_TICKET);
+        assertThat(use(ticket(24 * HOUR + 1, 0L), 0, payment)).isEqualTo(Outcome.SETTLED);
+        assertThat(use(new Ticket(Hash.ZERO, Long.MAX_VALUE, List.of(0L)), 0, payment))
+                .isEqualTo(Outcome.BAD_TICKET);
+    }
+
+    /** B3218. */
+    @Test
+    void aDraftCanBeCalledOffHoweverFarAheadItIs() {
+        Ticket ticket = ticket(9000 * HOUR, 0L, 1L);
+        assertThat(use(ticket, 1)).isEqualTo(Outcome.SETTLED);
+        nowMillis = ticket.deadlineMillis() - HOUR;
+        assertThat(use(ticket, 0, new Operation.Transfer(0, 1, 1))).isEqualTo(Outcome.TICKET_USED);
+    }
+
+    @Test
+    void theThirdVersionStillRefusesThat() {
+        Genesis third = fixture.genesis.atVersion(ProtocolVersions.THIRD);
+        var body = new TransactionBody(
+                TransactionBody.networkTag(third),
+                fixture.idAt(nowMillis),
+                0,
+                List.of(Fixture.keyOf(0)),
+                List.of(),
+                "",
+                Bytes.EMPTY,
+                null,
+                ticket(24 * HOUR + 2, 0L));
+        Ledger old = Ledger.open(third, fixture.opening, 1);
+
+        ExecutedBlock block =
+                old.apply(Fixture.after(old.head().header(), nowMillis + 1), List.of(Fixture.unsigned(body)));
+
+        assertThat(Fixture.resultsOf(block).getFirst().outcome()).isEqualTo(Outcome.BAD_TICKET);
+    }
+
+    @Test
+    void customersEarlyCallOffsLeaveRoomForTheDaysDrafts() {
+        assertThat(LongStream.range(0, 20).mapToObj(half -> use(ticket(9000 * HOUR, 2 * half), 2 * half)))
+                .filteredOn(Outcome.SETTLED::equals)
+                .hasSize(12);
+        assertThat(use(ticket(HOUR, 50L), 50)).isEqualTo(Outcome.SETTLED);
+        assertThat(run(ticket(9000 * HOUR, 50L), Origins.ofMember(0), List.of(-1L)))
+                .isEqualTo(Outcome.SETTLED);
     }
 
     @Test

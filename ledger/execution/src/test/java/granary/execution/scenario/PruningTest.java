@@ -93,6 +93,21 @@ class PruningTest {
         assertThat(client.receipts()).isEmpty();
     }
 
+    /** B3249. A caller that needs many absences asks again for those that came after it had given up. */
+    @Test
+    void anAbsenceThatHasBeenFoundIsNotSearchedForAgain() {
+        awaitPrunedAbove(earlyHeight + 100);
+        client.watch(ordinary, neverSent);
+        world.runUntil(() -> !client.absences().isEmpty());
+        world.links().drop(sent -> sent.message() instanceof ChunkRequest(long _, ChunkQuery.Period _));
+
+        QueryClient retry = layer.inquirer(1);
+        retry.watch(ordinary, neverSent);
+        world.runFor(1000);
+
+        assertThat(retry.absences()).map(absence -> absence.statement().key()).containsExactly(neverSent.key());
+    }
+
     /** The liar passes off a later period, which has no result for the id, as the one that was asked for. */
     @Test
     void aLaterPeriodIsNotTakenForTheWindow() {

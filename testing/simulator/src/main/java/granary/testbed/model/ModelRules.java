@@ -131,7 +131,8 @@ public final class ModelRules {
             ModelRefusal.unless(usedIds.putIfAbsent(new UsedId(key.origin(), key.id()), key) == null, Outcome.CONFLICT);
             Ticket ticket = body.ticket();
             if (ticket != null) {
-                new ModelTicketRules(charter, records).use(ticket, key, consent, moment);
+                new ModelTicketRules(charter, records)
+                        .use(ticket, key, body.operations().isEmpty(), consent, moment);
             }
             Claim claim = body.claim();
             if (claim != null) {

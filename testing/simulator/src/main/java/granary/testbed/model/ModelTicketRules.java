@@ -16,16 +16,18 @@ record ModelTicketRules(ModelParameters charter, ModelState records) {
     private static final int REMOVED_IN_A_BLOCK = 4096;
 
     /** The use stays, whatever the operations then do. */
-    void use(Ticket ticket, TransactionKey user, ModelSigners consent, ModelBlockTime moment) throws ModelRefusal {
+    void use(Ticket ticket, TransactionKey user, boolean callsOff, ModelSigners consent, ModelBlockTime moment)
+            throws ModelRefusal {
         boolean mayUse = ticket.parties().stream()
                 .anyMatch(party -> party == user.origin()
                         || records.account(party, Long.MAX_VALUE)
                                 .filter(account -> FIRST_MEMBER + account.member() == user.origin())
                                 .isPresent());
+        boolean withinADay = ticket.deadlineMillis() - moment.timeMillis() <= DAY_MILLIS;
         ModelRefusal.unless(
                 mayUse
                         && moment.timeMillis() <= ticket.deadlineMillis()
-                        && ticket.deadlineMillis() - moment.timeMillis() <= DAY_MILLIS,
+                        && (withinADay || (callsOff && charter.version() >= 4)),
                 Outcome.BAD_TICKET);
         ModelRefusal.unless(
                 records.latest(new RecordKey.OfTicket(ticket.name())).isEmpty(), Outcome.TICKET_USED);
@@ -39,7 +41,9 @@ record ModelTicketRules(ModelParameters charter, ModelState records) {
                 .filter(use -> use.user().origin() == user.origin())
                 .count();
         ModelRefusal.unless(
-                consent.ofMember(member) ? withThisOne <= places : 2 * withThisOne <= places && 25 * ofOrigin < places,
+                consent.ofMember(member)
+                        ? withThisOne <= places
+                        : (withinADay ? 2 : 4) * withThisOne <= places && 25 * ofOrigin < places,
                 Outcome.TICKETS_FULL);
         records.put(new TicketUse(ticket.name(), ticket.deadlineMillis(), member, user), moment.height());
     }

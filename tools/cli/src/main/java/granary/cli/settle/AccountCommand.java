@@ -2,7 +2,9 @@ package granary.cli.settle;
 
 import granary.cli.ending.Ending;
 import granary.cli.ending.RepeatableCommand;
+import granary.cli.folder.ClientSession;
 import granary.cli.folder.KeyNames;
+import granary.cli.folder.LedgerAccess;
 import granary.cli.folder.MemberOption;
 import granary.cli.folder.ReadOnlyCall;
 import granary.cli.terminal.BaseCommand;
@@ -18,6 +20,7 @@ import granary.protocol.register.Account;
 import granary.protocol.transaction.AccountStatus;
 import granary.protocol.transaction.Keyring;
 import granary.runtime.SetupException;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -96,19 +99,37 @@ public final class AccountCommand extends BaseCommand {
 
         @Override
         public Ending call() {
-            return sending.run(common, context -> {
-                List<PublicKey> keys = context.names().publicKeys(owners.owners);
-                long number = context.proofBundle().nextAccount(member.orSelf(context.ledger()));
-                return OperationSubmitter.operation("open-account")
-                        .put("account", number)
-                        .put("asset", asset)
-                        .setAll(owners.fields(
-                                keys.isEmpty()
-                                        ? List.of(context.ledger()
-                                                .accountKey(number)
-                                                .publicKey())
-                                        : keys));
-            });
+            try (LedgerAccess ledger = LedgerAccess.open(common.dir())) {
+                // The ledger's next number does not count an opening that is on its way, so a folder's openings take
+                // turns.
+                return sending.isDrafting()
+                        ? open(ledger)
+                        : EditLock.holding(ledger.dir().resolve("sent"), () -> open(ledger));
+            } catch (IOException e) {
+                throw SetupException.unwritable(common.dir(), e);
+            }
+        }
+
+        private Ending open(LedgerAccess ledger) {
+            try (var session = new ClientSession(ledger, ledger.defaultMember())) {
+                return sending.run(common, ledger, session, this::opening);
+            }
+        }
+
+        private ObjectNode opening(OperationSubmitter.Context context) {
+            List<PublicKey> keys = context.names().publicKeys(owners.owners);
+            int opener = member.orSelf(context.ledger());
+            long number = sending.isDrafting()
+                    ? context.proofBundle().spareAccount(opener)
+                    : context.proofBundle().nextAccount(opener);
+            return OperationSubmitter.operation("open-account")
+                    .put("account", number)
+                    .put("asset", asset)
+                    .setAll(owners.fields(
+                            keys.isEmpty()
+                                    ? List.of(
+                                            context.ledger().accountKey(number).publicKey())
+                                    : keys));
         }
     }
 

@@ -50,7 +50,8 @@ final class RefusalAdvice {
             case WRONG_HOLD ->
                 "a position's hold must be on its account, with the house as its payee, poster and releaser";
             case TICKET_USED -> "the draft has run already, or was called off";
-            case BAD_TICKET -> "by the ledger's clock the draft's deadline has passed, or is over a day ahead";
+            case BAD_TICKET ->
+                "by the ledger's clock the draft's deadline has passed, or is over a day ahead. Before version 4 of the protocol, a draft can be called off only in its last 24 hours";
             case TICKETS_FULL ->
                 "the account or its member has as many drafts that ended and await their deadline as it may. Each frees its place at its deadline";
             case HOLD_EXPIRED -> "the hold's time has passed";

@@ -92,7 +92,7 @@ public final class TradeCommand extends BaseCommand {
             try (LedgerAccess ledger = LedgerAccess.open(common.dir());
                     var session = new ClientSession(ledger, ledger.defaultMember())) {
                 ProofBundle proofBundle = session.proofBundle(timeout.deadline());
-                List<Operation> operations = OperationJson.read(UserFiles.read(terms), proofBundle);
+                List<Operation> operations = OperationJson.readForDraft(UserFiles.read(terms), proofBundle);
                 TransactionId id = drafting.newId(ledger.genesis(), DraftOptions.nowMillis(proofBundle));
                 Draft draft =
                         drafting.draft(id, operations, proofBundle, ledger.wallet(), new KeyNames(common), List.of());

@@ -14,6 +14,7 @@ import granary.client.trade.CallOff;
 import granary.client.trade.Draft;
 import granary.client.trade.DraftOutcome;
 import granary.client.trade.DraftSettler;
+import granary.member.ceremony.MemberFolder;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -84,6 +85,7 @@ final class TradeOutcomeCommands {
                     var session = new ClientSession(ledger, ledger.defaultMember())) {
                 Draft draft = DraftFiles.read(file, ledger.epoch());
                 CommandDeadline deadline = timeout.deadline();
+                MemberFolder.requireMember(ledger.defaultMember());
                 Wallet wallet =
                         keys.isEmpty() ? ledger.wallet() : Wallet.EMPTY.with(new KeyNames(common).signers(keys));
                 CallOff callOff = CallOff.of(draft, session.proofBundle(deadline), wallet, _ -> true);

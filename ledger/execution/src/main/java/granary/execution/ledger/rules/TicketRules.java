@@ -1,5 +1,6 @@
 package granary.execution.ledger.rules;
 
+import granary.protocol.genesis.ProtocolVersions;
 import granary.protocol.register.TicketUse;
 import granary.protocol.state.Outcome;
 import granary.protocol.transaction.Origins;
@@ -10,7 +11,7 @@ import java.util.function.Supplier;
 
 /** The rule that of all the bodies with one {@link Ticket}, only the first runs. */
 public final class TicketRules {
-    /** How far ahead a ticket's deadline may be when it is used, and so the longest that its use takes a place in the register. */
+    /** How far ahead a ticket's deadline may be when it is used, unless version 4 or later calls it off. Its use takes a place until then. */
     static final long MAX_AHEAD_MILLIS = 24 * 3_600_000L;
 
     private TicketRules() {}
@@ -31,16 +32,16 @@ public final class TicketRules {
                 () -> Objects.requireNonNull(state.account(origin)).member());
         boolean isParty =
                 ticket.parties().contains(origin) || (asMember.isPresent() && managesAny(member, ticket, state));
-        if (!isParty
-                || ticket.deadlineMillis() < ledgerMillis
-                || ticket.deadlineMillis() > ledgerMillis + MAX_AHEAD_MILLIS) {
+        boolean isEarly = ticket.deadlineMillis() > ledgerMillis + MAX_AHEAD_MILLIS;
+        boolean mayBeEarly = transaction.operations().isEmpty() && state.epoch().version() >= ProtocolVersions.FOURTH;
+        if (!isParty || ticket.deadlineMillis() < ledgerMillis || (isEarly && !mayBeEarly)) {
             return Outcome.BAD_TICKET;
         }
         var use = new TicketUse(ticket.name(), ticket.deadlineMillis(), member, transaction.key());
         if (state.get(use.key()) != null) {
             return Outcome.TICKET_USED;
         }
-        if (!hasPlace(transaction, member, state)) {
+        if (!hasPlace(transaction, member, isEarly, state)) {
             return Outcome.TICKETS_FULL;
         }
         state.put(use);
@@ -53,14 +54,17 @@ public final class TicketRules {
                 .anyMatch(account -> account != null && account.member() == member);
     }
 
-    /** As with holds, customers cannot use up the places: half are always the member's to give. */
-    private static boolean hasPlace(VerifiedTransaction transaction, int member, WorkingState state) {
+    /**
+     * As with holds, customers cannot use up the places: half are always the member's to give. An early call-off may keep its
+     * place for years, so customers get only a quarter for those.
+     */
+    private static boolean hasPlace(VerifiedTransaction transaction, int member, boolean isEarly, WorkingState state) {
         int places = state.epoch().capacity().limitsOf(member).tickets();
         UsedTickets used = state.tickets();
         if (transaction.isSignedByMember(member, state.epoch())) {
             return used.ofMember(member) < places;
         }
-        return used.ofMember(member) < places / 2
+        return used.ofMember(member) < places / (isEarly ? 4 : 2)
                 && used.ofOrigin(transaction.key().origin()) < Math.ceilDiv(places, 25);
     }
 }
