@@ -13,4 +13,9 @@ Two more things outlived the payment that brought them, uncharged: the parser's 
 
 **Cost.** A plain payment is charged about as much as before.
 
+Three tokens then sent eight files at once, each of 100,000 payments with every kept field at its longest and beyond Latin-1. Two were answered, five got 429 and one lost its connection while it was sending. The gateway stayed ready.
+
+**A large file can still starve beside bulks,** since it does not queue for its memory. Taking what `NbOfTxs` announces at once, and queueing for it, was tried beside eight callers' bulks of 5,000 from the same token, for 45 s each way.
+Without it all 17 files and 45 bulks were answered. With it 6 of 15 files and 15 of 58 bulks got 429, so it was dropped. That load did not show the starvation, which was seen with three tokens. It would take room that is kept across callers.
+
 **Tests.** `Pain001Test.aCurrencyOrAnAmountThatIsFarTooLongIsRefusedWhereItIsRead` and `whatAPaymentLeavesBehindIsCountedUntilTheFileHasBeenRead`.
