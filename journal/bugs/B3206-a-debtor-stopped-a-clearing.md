@@ -13,7 +13,7 @@ The rules demanded of each creditor what a transfer demands of its payee, and in
 ## Fix
 
 In version 4 the house gets the position of a creditor that cannot be paid, for any reason, in an entry that names the creditor. `trade submit` and `trade status` list those entries.
-`clearing draft` lists such creditors, frozen debtors and stopped houses. It writes no draft if the ledger would refuse it, which under version 3 includes those creditors.
+`clearing draft` lists such creditors, frozen debtors and stopped houses. It writes no draft if the ledger would refuse it, which under version 3 includes those creditors. The gateway's check of a bulk lets a closed creditor pass under version 4.
 
 | Option | Why it lost |
 |---|---|

@@ -152,6 +152,22 @@ class ClearingDaysIT extends GatewayFixture {
         }
     }
 
+    /** B3206. */
+    @Test
+    void aClosedCreditorStopsNoBulkOfTheGateway() {
+        String hold = cover(buyer, "5000.00", "+1d");
+        granary.run("account close %d", seller).done();
+        String clear =
+                ("{'type': 'clear', 'house': %d, 'asset': '%s', 'positions': [{'account': %d, 'amount': '-1.00', 'hold': '%s'},"
+                                + " {'account': %d, 'amount': '1.00'}]}")
+                        .formatted(house, asset, buyer, hold, seller);
+
+        gateway.signed(OPERATIONS_BULK, "{'transactions': [{'operations': [%s]}]}".formatted(clear))
+                .ok();
+
+        assertThat(gateway.balance(house)).isEqualTo("1.00");
+    }
+
     private static void assertCleared(Terminal.Ended ended, JsonNode settled) {
         JsonNode answer = ended.json(ExitCode.REFUSED);
         assertThat(answer.get("id")).as(answer.toString()).isEqualTo(settled.get("id"));

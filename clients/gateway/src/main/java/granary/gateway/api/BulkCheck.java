@@ -4,6 +4,7 @@ import granary.client.trade.ProofBundle;
 import granary.client.trade.Returns;
 import granary.gateway.access.Signatories;
 import granary.gateway.http.Problem;
+import granary.protocol.genesis.ProtocolVersions;
 import granary.protocol.register.Account;
 import granary.protocol.register.Hold;
 import granary.protocol.transaction.AccountStatus;
@@ -101,8 +102,11 @@ final class BulkCheck {
         open.accept(clear.house());
         Account house = accounts.get(clear.house());
         for (NetPosition position : clear.positions()) {
-            open.accept(position.account());
             Account account = accounts.get(position.account());
+            // From version 4 on, the house gets what a closed account cannot be paid.
+            if (account == null || records.epoch().version() < ProtocolVersions.FOURTH) {
+                open.accept(position.account());
+            }
             if (house != null && account != null && !account.asset().equals(house.asset())) {
                 throw Problem.WRONG_ASSET.because(
                         "account %d does not hold %s".formatted(account.number(), house.asset()));
