@@ -168,6 +168,26 @@ class ClosedHistoryTest {
         aged.assertHoldsEverything(aged.node);
     }
 
+    /** B3330. Another run with the same keys stands for a branch that a recovery gave up. */
+    @ParameterizedTest
+    @ValueSource(strings = {"chain", "results", "entries", "ids"})
+    void aFileOfAnotherBranchThatIsRestoredWithoutItsDatabaseIsReplaced(String kind) {
+        var givenUp = new AgedLayer(VOLUME_BLOCKS, 5);
+        Name file = givenUp.awaitFile(kind);
+        SimFiles.Contents stale = givenUp.node.disk().files().durable().get(file);
+        var aged = new AgedLayer(VOLUME_BLOCKS, 3);
+        assertThat(aged.awaitFile(kind)).isEqualTo(file);
+        aged.node.disk().writeBack();
+        aged.node.crash();
+
+        aged.node.disk().files().tamper(file, stale.bytes().array());
+        aged.node.start();
+
+        aged.awaitMetric(aged.node, "history.files_repaired", 1);
+        assertThat(aged.node.disk().files().durable().get(file)).isNotEqualTo(stale);
+        aged.assertHoldsEverything(aged.node);
+    }
+
     /** B1182. The file's checksums hold, and nobody asks for its ids. */
     @Test
     void theScrubberFindsAFileOfAnotherNode() {

@@ -311,7 +311,7 @@ public final class ClosedHistory {
         fileScrubber.onReplaced(job.name());
         // Damage that was met in the old file must not be charged to the new one.
         exchangeWithReaders();
-        Writes writes = damaged.onFiled(job.name(), new Writes());
+        Writes writes = damaged.onFiled(job.name(), job.fingerprint(), new Writes());
         layout.tables()
                 .forEach(table ->
                         writes.deleteRange(layout.firstKey(table, number), layout.firstKey(table, number + 1)));

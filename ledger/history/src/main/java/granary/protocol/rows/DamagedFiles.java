@@ -2,6 +2,7 @@ package granary.protocol.rows;
 
 import static java.util.Objects.requireNonNull;
 
+import granary.protocol.codec.Bytes;
 import granary.protocol.port.Disk;
 import granary.protocol.port.ImmutableFiles.Name;
 import granary.protocol.port.Monitor;
@@ -102,11 +103,15 @@ public final class DamagedFiles {
 
     /** Adds to the writes that the file is there, and sound. */
     public Writes onFiled(Name name, Writes writes) {
+        return onFiled(name, FileCatalogue.ANY_FILE, writes);
+    }
+
+    Writes onFiled(Name name, Bytes fingerprint, Writes writes) {
         if (requireNonNull(byKind.get(name.kind())).remove(name.number())) {
             monitor.count("history.files_repaired", 1);
             beyondRepair.remove(name);
             FileCatalogue.DAMAGED.remove(writes, name);
         }
-        return FileCatalogue.FILED.add(writes, name);
+        return FileCatalogue.FILED.add(writes, name, fingerprint);
     }
 }

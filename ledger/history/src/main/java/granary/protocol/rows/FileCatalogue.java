@@ -1,5 +1,6 @@
 package granary.protocol.rows;
 
+import granary.protocol.codec.Bytes;
 import granary.protocol.codec.LayoutReader;
 import granary.protocol.codec.LayoutWriter;
 import granary.protocol.port.Disk;
@@ -17,6 +18,9 @@ public enum FileCatalogue {
     /** The files that await repair. */
     DAMAGED(0x21);
 
+    /** Stands for the fingerprint of a file that was listed without one. */
+    static final Bytes ANY_FILE = Bytes.wrap(new byte[1]);
+
     private final byte tag;
 
     FileCatalogue(int tag) {
@@ -24,7 +28,16 @@ public enum FileCatalogue {
     }
 
     public Writes add(Writes writes, Name name) {
-        return writes.put(key(name), new byte[1]);
+        return add(writes, name, ANY_FILE);
+    }
+
+    Writes add(Writes writes, Name name, Bytes fingerprint) {
+        return writes.put(key(name), fingerprint.array());
+    }
+
+    Bytes fingerprintOf(Disk disk, Name name) {
+        byte[] stored = disk.get(key(name));
+        return stored == null ? ANY_FILE : Bytes.wrap(stored);
     }
 
     public boolean has(Disk disk, Name name) {

@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** The files in an orderer's or an executor's {@link FileCatalogue}. Each must bear the label that is given for its kind, if any is. */
+/** The files in an orderer's or an executor's {@link FileCatalogue}. Each must bear the label that is given for its kind, if any is, and be the one that was listed. */
 public record FileInventory(Disk disk, Map<String, Hash> labels) implements ClosedFiles {
     /** Reads every file of a stopped node, and describes those that are flawed. */
     public static List<String> flawedFiles(Disk disk, Map<String, Hash> labels) {
@@ -26,6 +26,7 @@ public record FileInventory(Disk disk, Map<String, Hash> labels) implements Clos
     @Override
     public boolean isOwn(Name name, ImmutableFiles.Reader file) {
         Hash label = labels.get(name.kind());
-        return label == null || RowFile.hasLabel(file, label);
+        return (label == null || RowFile.hasLabel(file, label))
+                && RowFile.hasFingerprint(file, FileCatalogue.FILED.fingerprintOf(disk, name));
     }
 }

@@ -165,7 +165,7 @@ final class FiledRows {
                 return cached.frame;
             }
         }
-        try (RowFile file = RowFile.of(database.files().open(layout.nameOf(number)), layout.label())) {
+        try (RowFile file = RowFile.listedIn(database, layout, number)) {
             RowFrame frame = file.frameAt(key);
             if (frame.isSound()) {
                 shared.set(Stream.concat(Stream.of(new Cached(number, frame)), known.stream())

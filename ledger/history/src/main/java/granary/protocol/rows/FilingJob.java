@@ -1,5 +1,6 @@
 package granary.protocol.rows;
 
+import granary.protocol.codec.Bytes;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.limit.MeteredDisk;
 import granary.protocol.port.Disk;
@@ -56,7 +57,11 @@ final class FilingJob {
     private final List<RowFile> opened = new ArrayList<>();
     private ImmutableFiles.@Nullable Draft draft;
     private Runnable step;
-    private boolean adopting;
+
+    /** What follows if the file that is being checked cannot be adopted. It is null during any other step. */
+    private @Nullable Runnable unlessAdopted;
+
+    private Bytes fingerprint = FileCatalogue.ANY_FILE;
     private boolean olderIsDamaged;
     private boolean leavesRowsBehind;
     private RowCheck check = RowCheck.NONE;
@@ -101,6 +106,11 @@ final class FilingJob {
         return leavesRowsBehind;
     }
 
+    /** That of the file which has passed the check. */
+    Bytes fingerprint() {
+        return fingerprint;
+    }
+
     /** Says what was {@link Ending#WRONG}. */
     String problem() {
         return problem;
@@ -142,17 +152,35 @@ final class FilingJob {
             end(Ending.NOT_DUE);
         } else if (!open(disk.files().open(name)).isAvailable()) {
             end(Ending.UNAVAILABLE);
-        } else if (purpose == Purpose.REPAIR) {
-            runCheck(kind.examination(name.number()), null, this::copy);
+        } else if (purpose != Purpose.REPAIR) {
+            adoptOr(this::copy);
+        } else if (open(disk.files().open(name)).hasFingerprint(FileCatalogue.FILED.fingerprintOf(disk, name))) {
+            examine();
         } else {
-            ImmutableFiles.Reader found = kind.adoptsFiles() ? disk.files().open(name) : null;
-            if (found == null) {
-                copy();
-            } else {
-                adopting = true;
-                runCheck(kind.check(name.number()), open(found), () -> end(Ending.FILED));
-            }
+            // It may be a true successor, if the node crashed before it had listed that.
+            adoptOr(this::examine);
         }
+    }
+
+    private void adoptOr(Runnable otherwise) {
+        ImmutableFiles.Reader found = kind.adoptsFiles() ? disk.files().open(name) : null;
+        if (found == null) {
+            otherwise.run();
+        } else {
+            unlessAdopted = otherwise;
+            RowFile file = open(found);
+            runCheck(kind.check(name.number()), file, () -> endWith(file));
+        }
+    }
+
+    private void examine() {
+        runCheck(kind.examination(name.number()), null, this::copy);
+    }
+
+    /** The last copy of some rows is never refused for its fingerprint. */
+    private void endWith(RowFile checked) {
+        fingerprint = kind.isLastCopy() ? FileCatalogue.ANY_FILE : checked.fingerprint();
+        end(Ending.FILED);
     }
 
     private void runCheck(RowCheck next, @Nullable RowFile file, Runnable passed) {
@@ -168,16 +196,16 @@ final class FilingJob {
     }
 
     private void copy() {
-        adopting = false;
         if (purpose == Purpose.ADOPT) {
             end(Ending.POSTPONED);
             return;
         }
         boolean listed = FileCatalogue.FILED.has(disk, name);
-        ImmutableFiles.Reader found = listed || kind.isLastCopy() ? disk.files().open(name) : null;
-        RowFile present = open(found);
-        RowFile older = listed ? present : open(null);
-        leavesRowsBehind = !listed && found != null;
+        ImmutableFiles.Reader unlisted =
+                !listed && kind.isLastCopy() ? disk.files().open(name) : null;
+        open(unlisted);
+        RowFile older = listed ? keepOpen(RowFile.listedIn(disk, layout, name.number())) : open(null);
+        leavesRowsBehind = unlisted != null;
         Function<byte[], RowFrame> olderFrames = key -> {
             RowFrame frame = older.frameAt(key);
             // Only an examination shows that the database has what a damaged frame held.
@@ -212,7 +240,7 @@ final class FilingJob {
                             SetAsideRows.keep(disk.files(), name);
                         }
                         target.publish();
-                        end(Ending.FILED);
+                        endWith(synced);
                     } else {
                         end(Ending.UNAVAILABLE);
                     }
@@ -229,8 +257,12 @@ final class FilingJob {
     }
 
     private RowFile open(ImmutableFiles.@Nullable Reader reader) {
-        opened.add(RowFile.of(reader, layout.label()));
-        return opened.getLast();
+        return keepOpen(RowFile.of(reader, layout.label()));
+    }
+
+    private RowFile keepOpen(RowFile file) {
+        opened.add(file);
+        return file;
     }
 
     private boolean areAllAvailable() {
@@ -241,8 +273,9 @@ final class FilingJob {
     private void fail(Ending why) {
         if (!areAllAvailable()) {
             end(Ending.UNAVAILABLE);
-        } else if (adopting) {
-            step = this::copy;
+        } else if (unlessAdopted != null) {
+            step = unlessAdopted;
+            unlessAdopted = null;
         } else {
             end(why);
         }

@@ -2,6 +2,7 @@ package granary.protocol.rows;
 
 import granary.protocol.codec.Bytes;
 import granary.protocol.codec.LayoutReader;
+import granary.protocol.codec.LayoutWriter;
 import granary.protocol.crypto.Hash;
 import granary.protocol.port.Disk;
 import granary.protocol.port.ImmutableFiles;
@@ -15,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The file is a B-tree of frames. A frame is a series of rows: a key after its length in one byte, and a value after its
  * length in four. In the upper levels a row has a lower frame's first key, offset and length. The trailer has a label, the top
- * frame's offset and length, the number of upper levels, and the format.
+ * frame's offset and length, the number of upper levels, and the format. Before it stands a checksum of all frames, which releases up to
+ * 0.5.0 neither wrote nor read.
  */
 public final class RowFile implements AutoCloseable {
     static final int FORMAT = 1;
@@ -50,6 +52,38 @@ public final class RowFile implements AutoCloseable {
             rows.upperLevels = in.u8();
         }
         return rows;
+    }
+
+    /** Opens a listed file. Any other than the one that was checked, such as a backup's from a branch that was given up, reads as damaged throughout. */
+    static RowFile listedIn(Disk database, RowLayout layout, long number) {
+        ImmutableFiles.Name name = layout.nameOf(number);
+        Bytes expected = FileCatalogue.FILED.fingerprintOf(database, name);
+        RowFile rows = of(database.files().open(name), layout.label());
+        if (!rows.hasFingerprint(expected)) {
+            rows.root = null;
+        }
+        return rows;
+    }
+
+    static boolean hasFingerprint(ImmutableFiles.Reader file, Bytes expected) {
+        return expected.equals(FileCatalogue.ANY_FILE) || expected.equals(fingerprintOf(file));
+    }
+
+    /** A missing file has any. */
+    boolean hasFingerprint(Bytes expected) {
+        return file == null || hasFingerprint(file, expected);
+    }
+
+    /** Tells this file from one with other rows. */
+    Bytes fingerprint() {
+        return file == null ? FileCatalogue.ANY_FILE : fingerprintOf(file);
+    }
+
+    private static Bytes fingerprintOf(ImmutableFiles.Reader file) {
+        byte[] checksum = file.read(Math.max(0, file.length() - TRAILER_BYTES - Integer.BYTES), Integer.BYTES);
+        return checksum == null
+                ? FileCatalogue.ANY_FILE
+                : Bytes.wrap(new LayoutWriter().i64(file.length()).raw(checksum).toArray());
     }
 
     static boolean hasLabel(ImmutableFiles.Reader file, Hash label) {

@@ -6,6 +6,7 @@ import granary.protocol.port.ImmutableFiles;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.zip.CRC32C;
 
 /** Writes a {@link RowFile}, with one unfinished frame of each level in memory. It is used by one task at a time. */
 public final class RowFileWriter {
@@ -24,6 +25,7 @@ public final class RowFileWriter {
 
     private final ImmutableFiles.Draft draft;
     private final List<OpenFrame> levels = new ArrayList<>(List.of(new OpenFrame()));
+    private final CRC32C frames = new CRC32C();
     private byte[] lastKey = {};
     private long offset;
 
@@ -47,6 +49,7 @@ public final class RowFileWriter {
         }
         byte[] root = append(levels.getLast());
         draft.append(new LayoutWriter()
+                .i32((int) frames.getValue())
                 .put(label)
                 .raw(root)
                 .u8(levels.size() - 1)
@@ -77,6 +80,7 @@ public final class RowFileWriter {
         byte[] bytes = frame.rows.toArray();
         byte[] pointer = new LayoutWriter().i64(offset).i32(bytes.length).toArray();
         draft.append(bytes);
+        frames.update(bytes);
         offset += bytes.length;
         return pointer;
     }

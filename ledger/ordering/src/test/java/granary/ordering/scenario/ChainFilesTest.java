@@ -119,13 +119,32 @@ class ChainFilesTest {
         assertIntact();
     }
 
+    /** B3330. Another run with the same keys stands for a branch that a recovery gave up. */
+    @Test
+    void filesOfAnotherBranchThatAreRestoredWithoutTheirDatabaseAreReplaced() {
+        Cluster givenUp = loaded(2, VOLUME_BLOCKS);
+        var stale = givenUp.orderer(0).disk().copy().files();
+        node.crash();
+
+        node.rollBack(new SimDisk.Copy(node.disk().copy().entries(), stale));
+        world.runUntil(node::isVerified);
+
+        assertThat(node.disk().files().durable().get(EARLY)).isNotEqualTo(stale.get(EARLY));
+        assertIntact();
+    }
+
     private void assertIntact() {
         cluster.awaitReady(List.of(node));
         cluster.assertHoldsWholeChain(node);
     }
 
     private static Cluster loaded(int volumeBlocks) {
-        var cluster = new Cluster(new SimWorld(1, new TestGenesis(NetworkSize.SMALL).withVolumeBlocks(volumeBlocks)));
+        return loaded(1, volumeBlocks);
+    }
+
+    private static Cluster loaded(long seed, int volumeBlocks) {
+        var cluster =
+                new Cluster(new SimWorld(seed, new TestGenesis(NetworkSize.SMALL).withVolumeBlocks(volumeBlocks)));
         cluster.world.allowWaitsOf(120_000);
         cluster.startLoad();
         awaitFiled(cluster);
