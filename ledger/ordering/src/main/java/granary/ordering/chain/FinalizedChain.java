@@ -192,6 +192,14 @@ public final class FinalizedChain implements ServedChain {
         return writes;
     }
 
+    /** Counts the pruned blocks as missing. */
+    void undoPruning() {
+        Gap lowest = gaps.get(oldestHeight);
+        Block oldest = block(oldestHeight);
+        oldestHeight = 1;
+        reopen(new Gap(1, lowest != null ? lowest.above() : oldest != null ? oldest.header() : head));
+    }
+
     public Optional<Gap> highestGap() {
         return Optional.ofNullable(gaps.lastEntry()).map(Map.Entry::getValue);
     }

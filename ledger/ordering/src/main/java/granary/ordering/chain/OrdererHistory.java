@@ -54,6 +54,7 @@ public final class OrdererHistory implements ClosedChain.Owner {
         closed = new ClosedHistory(
                 host, disk, List.of(new ClosedChain(layout(genesis.network(), genesis.volumes()), disk, this)));
         status = new HistoryStatus(host, genesis.volumes(), closed, List.of(ClosedChain.KIND));
+        forgetGivenUpFloor();
     }
 
     /** Returns the disk through which all the orderer's parts must read. */
@@ -86,6 +87,7 @@ public final class OrdererHistory implements ClosedChain.Owner {
     public void enter(Epoch next) {
         epoch = next;
         notices.enter(next);
+        forgetGivenUpFloor();
     }
 
     public void receive(NodeId holder, StorageMessage.ReadBack notice) {
@@ -143,6 +145,20 @@ public final class OrdererHistory implements ClosedChain.Owner {
 
     static long oldestHeightOn(Disk disk, Volumes volumes) {
         return volumes.firstHeight(new FileFloors(disk).floorOver(new ImmutableFiles.Name(ClosedChain.KIND, 0)));
+    }
+
+    /**
+     * A forced recovery may give up blocks that this node has pruned, and nobody has read back those that take their heights. The node then learns
+     * its floor anew, as a wiped one does. Call this before the chain enters the epoch.
+     */
+    private void forgetGivenUpFloor() {
+        long ended = chain.head().epoch();
+        if (ended < epoch.number()
+                && chain.oldestHeight() > epoch.at(ended + 1).start().height()) {
+            chain.undoPruning();
+            closed.clearFloors();
+            host.monitor().gauge(NodeStatus.OLDEST_HEIGHT, chain.oldestHeight());
+        }
     }
 
     /** The orderer judges the age itself, so no number of lying holders can take the blocks that it needs in order to vote. */

@@ -2,11 +2,14 @@ package granary.testbed.scenario.volumes;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import granary.ordering.OrderingInventory;
 import granary.protocol.chain.BlockHeader;
 import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Pruning;
 import granary.protocol.message.ChainMessage;
+import granary.protocol.message.NodeStatus;
+import granary.protocol.message.StorageMessage;
 import granary.protocol.port.ImmutableFiles.Name;
 import granary.protocol.port.Writes;
 import granary.storage.pack.Packs;
@@ -106,6 +109,34 @@ class GivenUpPacksTest {
         outage.demandAllHistory();
     }
 
+    /** B3331. The holders' notices are withheld, so that no later floor can hide the old one. */
+    @ParameterizedTest(name = "a further epoch has begun: {0}")
+    @ValueSource(booleans = {false, true})
+    void anOrdererThatHadPrunedAboveTheBaseComesBackWithItsDisk(boolean afterFurtherEpoch) {
+        var outage = new Outage(true, false);
+        outage.recover();
+        outage.ledger.start().awaitReady();
+        if (afterFurtherEpoch) {
+            outage.ledger.replacing(List.of()).enact();
+        }
+        SimNode orderer = outage.ledger.ordering().getLast();
+        var deaf = outage.world
+                .links()
+                .drop(sent -> sent.to().equals(orderer) && sent.carries(StorageMessage.ReadBack.class));
+        // The checkers have never seen its blocks.
+        orderer.markFaulty();
+
+        orderer.rollBack(outage.lastOrderersDisk);
+        outage.world.runFor(3000);
+
+        assertThat(orderer.monitor().metric(NodeStatus.OLDEST_HEIGHT))
+                .isLessThanOrEqualTo(outage.world.genesis().volumes().firstHeight(outage.baseVolume));
+        deaf.lift();
+        outage.payPastTheOldBranch();
+        outage.ledger.awaitReady(List.of(orderer));
+        assertThat(OrderingInventory.absentFrom(orderer.disk().inspect())).isEmpty();
+    }
+
     /** No handover says that anything was given up. */
     @Test
     void orderersAndExecutorsGoBackToSnapshotsAndSealASecondBranch() {
@@ -141,6 +172,7 @@ class GivenUpPacksTest {
         final SimWorld world;
         final long baseVolume;
         final long oldVolumes;
+        final SimDisk.Copy lastOrderersDisk;
 
         Outage(boolean prunes, boolean inLaterEpoch) {
             packing = past(prunes, inLaterEpoch);
@@ -161,6 +193,7 @@ class GivenUpPacksTest {
                                         holder.disk().files().durable().containsKey(proofs)));
             }
             oldVolumes = lost.closedVolumes();
+            lastOrderersDisk = lost.ledger.ordering().getLast().disk().copy();
 
             world.runFor(lost.world.elapsedMillis() - world.elapsedMillis());
             for (SimNode holder : lost.ledger.storage()) {
