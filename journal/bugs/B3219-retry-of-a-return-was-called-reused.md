@@ -26,4 +26,4 @@ A mismatch on a request with a return costs a statement of one block for each ac
 
 ## Tests
 
-`KeyedReturnTest` fails without either part.
+`KeyedReturnTest` fails without the fix. On a real network, a key that release 0.5 had used gave its first answer to this release, and another amount under it was refused.

@@ -24,4 +24,4 @@ About 3 MB of an executor's heap at most. A search still ends with its connectio
 
 ## Tests
 
-`PruningTest.anAbsenceThatHasBeenFoundIsNotSearchedForAgain` fails without the fix. `hidden-ticket.test.ts` and `DraftDeadlineTest` have the early receipt.
+`PruningTest.anAbsenceThatHasBeenFoundIsNotSearchedForAgain` fails without the fix. `hidden-ticket.test.ts` and `DraftDeadlineTest` have the early receipt. In the original case the third try now proves the lapse.

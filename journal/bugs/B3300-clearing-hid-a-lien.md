@@ -22,7 +22,7 @@ A warning alone would let a hostile drafter leave the proofs out. A compact proo
 
 ## Cost
 
-By calculation, the draft of 1,000 holds grows to about 4 MB in a network of full size, so the gateway takes drafts of 6 MiB. Release 0.5 cannot read a draft with over 256 proofs. A clearing of a hold that does not exist is now refused when it is drafted.
+On twelve nodes and four cores, the draft of 992 holds had 1.5 MB. The gateway made it in 1.6 s and signed it in 0.14 s, in one run. By calculation it has about 4 MB in a network of full size, so the gateway takes drafts of 6 MiB. Release 0.5 cannot read a draft with over 256 proofs. A clearing of a hold that does not exist is now refused when it is drafted.
 
 ## Tests
 

@@ -162,6 +162,10 @@ public final class TradeCommand extends BaseCommand {
             }
 
             common.progress(opened.words().text() + "\n");
+            if (draft.lacksProofsOfHolds()) {
+                throw new SetupException(
+                        "it ends a hold without proving how much that holds, so it was not signed. Have it drafted again, or sign it in a folder that reaches the ledger");
+            }
             if (!agreed && agreedHash == null && !asked()) {
                 common.print(opened.words().toJson(), "Not signed.");
                 return ExitCode.REFUSED;
