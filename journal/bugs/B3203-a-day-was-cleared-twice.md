@@ -18,6 +18,7 @@ Only the holds kept a clearing from settling twice, and a new draft takes new ho
 ## Cost
 
 - A draft now reads the member's log of runs and writes a note for each house and one for its positions. So it needs the member's key, and storage and ordering must be up.
+- On a 4/4/4 network and four shared cores, a draft of 2 positions took 1.5 to 1.9 s, and one of 1,000 took 3.2 to 3.7 s, in three runs each. The earlier code was run only without its class cache, so the added time was not measured by itself.
 - An exchange that used one reference for every day must vary it.
 - The keys are the drafting member's. A day that 0.5.0 or another member drafted is not known, and nor is a `clear` that a program or `trade draft` wrote from explicit holds. A program names its day by the `Idempotency-Key` of `/v1/operations`.
 

@@ -35,3 +35,4 @@ Two ways to stop a clearing remain, and neither is open to another member's debt
 
 `ClearingRulesTest`, which now runs under both versions: `aCreditorThatCannotBePaidStopsNobodyFromVersion4On`, `aFullCreditorGetsItsHoldBackAndTheHouseKeepsTheRest` and `noHouseKeepsMoreThanAnAccountCanHold`.
 `TradePropertiesTest` compares both versions with the model. `SecondVersionIT` drafts with a frozen creditor before and after the activation. `ClearingIT` now gets its refusal from a frozen house.
+`ClearingDaysIT.aClosedCreditorStopsNoBulkOfTheGateway` covers the bulk. Only the tests of the rules were run without the fix, and they failed.

@@ -22,4 +22,4 @@ None.
 
 ## Tests
 
-`ClearingDaysIT.everybodyIsToldWhatMovedAndUnderWhichId`.
+`ClearingDaysIT.everybodyIsToldWhatMovedAndUnderWhichId`. Without the fixes it fails before it reaches the id.
