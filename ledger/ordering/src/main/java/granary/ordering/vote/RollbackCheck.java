@@ -172,8 +172,8 @@ public final class RollbackCheck {
         // up.
         if (findings.certificates().stream().allMatch(Verdict::holds)) {
             answered.set(peer.index());
+            answeredIntact.set(peer.index(), intact);
         }
-        answeredIntact.set(peer.index(), intact);
         passIfAnswered();
     }
 

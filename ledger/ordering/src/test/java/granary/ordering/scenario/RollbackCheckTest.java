@@ -130,7 +130,11 @@ class RollbackCheckTest {
 
         stage.answerStartCheck(1, true, List.of(stage.forged(Vote.toNullify(1_000_000))), List.of());
         answerIntact(2, 3);
+        assertThat(stage.metric("fence"))
+                .as("B3356: an answer that does not verify counts for nothing")
+                .isZero();
 
+        answerIntact(1);
         assertThat(stage.metric("fence")).isEqualTo(2);
     }
 
