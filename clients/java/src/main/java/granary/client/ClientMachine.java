@@ -278,7 +278,7 @@ public final class ClientMachine implements Machine {
     }
 
     /** Serves {@link GranaryClient#tipSince}. */
-    Optional<ChainMessage.Tip> tipSince(long millis) {
+    public Optional<ChainMessage.Tip> tipSince(long millis) {
         return epochCheck.tipSince(millis);
     }
 

@@ -1,6 +1,7 @@
 package granary.client.peer;
 
 import granary.protocol.chain.BlockHeader;
+import granary.protocol.chain.Handover;
 import granary.protocol.chain.VoteCertificate;
 import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.NodeId;
@@ -162,7 +163,8 @@ public final class EpochCheck {
                     if (verdict instanceof Rejected<BlockHeader>(Fault fault)) {
                         peerHealth.ban(executor, fault);
                     } else {
-                        if (header.timeMillis() > tipMillis()) {
+                        // The stand-in of a recovery proves nothing to a caller that lacks the handover.
+                        if (header.timeMillis() > tipMillis() && !finalization.equals(Handover.standInFor(header))) {
                             newestTip = tip;
                         }
                         headerMillis = Math.max(headerMillis, header.timeMillis());
