@@ -62,7 +62,7 @@ public final class DirectoryFile {
             if (Files.notExists(folder)) {
                 Folders.sync(Files.createDirectory(folder).resolve(".."));
             }
-            AtomicFile.publish(file, directory.encode());
+            AtomicFile.publishToAll(file, directory.encode());
         } catch (IOException e) {
             throw SetupException.unwritable(file, e);
         }

@@ -70,6 +70,13 @@ public final class AtomicFile {
         place(file, partial -> Files.write(partial, contents), "rw-rw-rw-", true);
     }
 
+    /** Creates or replaces a file that anybody can read, whoever writes it and whatever their umask is. */
+    public static void publishToAll(Path file, byte[] contents) throws IOException {
+        Filling filling = partial -> Files.setPosixFilePermissions(
+                Files.write(partial, contents), PosixFilePermissions.fromString("rw-r--r--"));
+        place(file, filling, PRIVATE, true);
+    }
+
     /** Unlike a move, this fails atomically if the name is taken. */
     static void nameUnlessTaken(Path partial, Path file) throws IOException {
         try {
