@@ -7,10 +7,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import granary.custody.KeyFiles;
 import granary.custody.KeyProtection;
 import granary.execution.HeapRequirement;
+import granary.execution.index.IndexMode;
 import granary.files.settings.HostAndPort;
 import granary.member.accounts.FoundingHoldings;
 import granary.member.accounts.ListedAccount;
 import granary.member.accounts.ListedAsset;
+import granary.member.charter.AmendmentDraft;
+import granary.member.charter.Newcomer;
+import granary.member.charter.TermsChange;
 import granary.member.node.NodeConfig;
 import granary.protocol.crypto.PublicKey;
 import granary.protocol.genesis.Capacity;
@@ -18,12 +22,16 @@ import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.Member;
 import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.Pruning;
 import granary.protocol.genesis.RecordLimits;
 import granary.protocol.genesis.SignedGenesis;
+import granary.protocol.membership.Directory;
 import granary.protocol.register.OpeningAccounts.Opening;
 import granary.protocol.transaction.AssetId;
 import granary.protocol.transaction.Goods;
 import granary.protocol.transaction.Keyring;
+import granary.runtime.DirectoryFile;
+import granary.runtime.DirectorySource;
 import granary.runtime.SetupException;
 import java.io.IOException;
 import java.net.URISyntaxException;
@@ -38,6 +46,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -401,6 +411,32 @@ class CeremonyTest {
         assertThatThrownBy(folder(orderer, "again")::create).hasMessageContaining("created before");
         assertThatThrownBy(folder(executor, "again")::create).hasMessageContaining("created before");
         assertThatThrownBy(() -> folder(NodeId.ordering(1), "again")).hasMessageContaining("is not yours");
+    }
+
+    /** B3352. */
+    @Test
+    void aNewcomerThatItsCharterMakesAnArchiverKeepsTheIndex() {
+        var terms = new NetworkTerms(4000, 2, 100, 50, 8192, new Pruning(List.of(1, 2), 60));
+        bank.join(agreed(
+                GenesisProposal.assemble(descriptions(), terms, new LaneChoices(Map.of(), Map.of()), NOW_MILLIS)));
+        var newcomer = new Newcomer(NodeId.execution(0), 0, bank.newNodeAt(HostAndPort.parse("bank.example:7200")));
+        Directory founded = DirectorySource.of(bank.genesis()).directory();
+        TermsChange change = TermsChange.of(
+                        new TreeMap<>(Map.of(newcomer.seat(), newcomer.asSeat())), OptionalInt.empty())
+                .withPruning(_ -> Pruning.withFirst(2, 60));
+        AmendmentDraft draft = AmendmentDraft.of(
+                founded.verifier(), change, List.of(newcomer), System.currentTimeMillis() + 3_600_000);
+        for (MemberFolder member : members) {
+            draft = draft.signedWith(KeyFiles.read(member.governanceKeyFile()));
+        }
+        DirectoryFile.write(
+                DirectoryFile.beside(bank.genesisFile()),
+                founded.with(draft.amendment()).with(draft.addresses()));
+
+        NodeFolder joining = NodeFolder.ofNewcomer(bank, newcomer.seat(), root.resolve("newcomer"), false);
+        joining.replace();
+
+        assertThat(NodeConfig.read(joining.configFile()).indexing()).isEqualTo(IndexMode.KEEP);
     }
 
     @Test
