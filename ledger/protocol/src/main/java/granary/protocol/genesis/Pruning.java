@@ -86,8 +86,10 @@ public record Pruning(List<Integer> archivers, int keepSeconds) {
                     .formatted(execution.faults(), execution.size(), execution.faults() + 1));
         }
         return archivers.stream()
-                .filter(seat ->
-                        !execution.has(seat) || execution.seats().get(seat).isVacant())
+                // An expelled archiver counts among those that may fail, and vouches for nothing.
+                .filter(seat -> !execution.has(seat)
+                        || (version < ProtocolVersions.FOURTH
+                                && execution.seats().get(seat).isVacant()))
                 .findFirst()
                 .map(seat -> "no node has the seat of the archiver " + NodeId.execution(seat));
     }

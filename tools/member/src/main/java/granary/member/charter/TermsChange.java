@@ -90,11 +90,11 @@ public record TermsChange(
         Stream.of(reservations, dispersers, maxAccounts, maxHolds, governanceKeys)
                 .flatMap(byName -> byName.keySet().stream())
                 .forEach(name -> MalformedException.require(names.contains(name), "no member is called " + name));
-        Terms next =
-                present.withVersion(version.orElse(present.version())).withPruning(pruning.apply(present.pruning()));
+        Terms next = present.withVersion(version.orElse(present.version()));
         for (Committee committee : present.committees()) {
             next = next.withCommittee(changed(committee));
         }
+        next = next.withPruning(pruning.apply(withoutVacant(present.pruning(), next.execution())));
         List<Member> members = present.members().stream()
                 .map(member ->
                         member.withGovernanceKey(governanceKeys.getOrDefault(member.name(), member.governanceKey())))
@@ -140,6 +140,15 @@ public record TermsChange(
                     maxAccounts.getOrDefault(name, own.accounts()), maxHolds.getOrDefault(name, own.holds())));
         }
         return new Capacity(perSecond, reserved, lanes, limits);
+    }
+
+    /** An expelled archiver's seat is dropped if enough remain. Otherwise pruning pauses until it is filled. */
+    private static Pruning withoutVacant(Pruning present, Committee execution) {
+        List<Integer> left = present.archivers().stream()
+                .filter(seat ->
+                        execution.has(seat) && !execution.seats().get(seat).isVacant())
+                .toList();
+        return left.size() > execution.faults() ? new Pruning(left, present.keepSeconds()) : present;
     }
 
     /** An expelled disperser's members go to the next storage node, and if possible to one that is no disperser yet. */

@@ -106,6 +106,20 @@ class AmendmentDraftTest {
                 .contains(AmendmentRefusal.Reason.BAD_PARAMETERS);
     }
 
+    /** B3353. */
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void anArchiverIsExpelledWithOrWithoutASpare(int archivers) {
+        var pruning = new Verifier(genesis.with(Pruning.withFirst(archivers, 60)), Ed25519.SCHEME);
+        var expulsion = TermsChange.of(new TreeMap<>(Map.of(NodeId.execution(0), Seat.VACANT)), OptionalInt.empty());
+
+        AmendmentDraft draft = AmendmentDraft.of(pruning, expulsion, List.of(), DEADLINE_MILLIS);
+
+        assertThat(draft.refusal(DEADLINE_MILLIS)).isEmpty();
+        assertThat(draft.charter().terms().pruning().archivers())
+                .isEqualTo(archivers == 3 ? List.of(1, 2) : List.of(0, 1));
+    }
+
     @Test
     void nobodySignsForAVersionThatItsReleaseLacks() {
         AmendmentDraft draft =

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import granary.client.answer.Answer;
 import granary.protocol.codec.Bytes;
 import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.ProtocolVersions;
 import granary.protocol.genesis.Pruning;
 import granary.protocol.message.ClientMessage.Transactions;
 import granary.protocol.message.ClientMessage.TransactionsRequest;
@@ -133,6 +134,28 @@ class ArchiversTest {
         assertThat(ledger.execution().subList(2, 4)).allMatch(ArchiversTest::holdsTheFirstVolume);
         ledger.execution().get(2).crash();
         assertOriginalAnswers();
+    }
+
+    /** B3353. */
+    @Test
+    void pruningPausesWhileAnArchiversSeatIsVacant() {
+        found(new TestGenesis(NetworkSize.SMALL)
+                .atVersion(ProtocolVersions.FOURTH)
+                .with(Pruning.withFirst(2, 1)));
+        awaitPruning();
+        SimNode ordinary = ledger.execution().getLast();
+        ledger.execution().getFirst().crash();
+
+        new SimAmendment(world).expel(NodeId.execution(0)).enact();
+        world.runFor(5000);
+        long oldest = ordinary.monitor().metric(NodeStatus.OLDEST_HEIGHT);
+        world.runFor(30_000);
+
+        assertThat(ordinary.monitor().metric(NodeStatus.OLDEST_HEIGHT)).isEqualTo(oldest);
+        assertOriginalAnswers();
+        ledger.replacing(List.of(NodeId.execution(0))).enact();
+        awaitPruning();
+        assertThat(holdsTheFirstVolume(ledger.execution().getFirst())).isTrue();
     }
 
     @Test
