@@ -21,7 +21,7 @@ Caching the tokens lost, because a revocation in the folder must hold at once. M
 
 ## Cost
 
-Each such read now passes to another thread and back.
+Each such read now passes to another thread and back. The effect on the gateway's highest rate was not measured.
 Java still loads its classes and the console's files on a request's thread, from the release's own folder.
 
 ## Test

@@ -12,7 +12,7 @@ Each return fetched and verified a page of up to 1,024 entries, one after anothe
 
 ## Fix
 
-`FeedEntries` fetches the fewest pages that reach all the entries, eight at once, and keeps only the wanted proofs. The repaid accounts are read together. The tester's 10,000 returns then settled in 22 s, with the whole network on four cores.
+`FeedEntries` fetches the fewest pages that reach all the entries, eight at once, and keeps only the wanted proofs. The repaid accounts are read together. The tester's 10,000 returns then settled in 22 s, in one run with a round trip of 16 ms and one with 50 ms. The whole network shared four cores.
 
 Entries that lie over 1,024 apart in their feed still take a page each, so one request may not get them all. `ScatteredEntries` keeps what the last two such bulks have fetched, and a retry at the same gateway goes on from there.
 A message that proves single entries would be quicker, but needs a new version at every executor.
