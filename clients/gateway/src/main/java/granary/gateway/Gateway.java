@@ -303,14 +303,13 @@ public final class Gateway implements AutoCloseable {
             ConnectionTable connections) {
         HeaderRules.applyTo(http);
         var plain = new HttpConnectionFactory(http);
-        ServerConnector connector = tls.map(identity -> new ServerConnector(jetty, identity.wrapping(plain), plain))
-                .orElseGet(() -> new ServerConnector(jetty, plain));
+        ServerConnector connector = tls.map(identity -> connections.connector(jetty, identity.wrapping(plain), plain))
+                .orElseGet(() -> connections.connector(jetty, plain));
         connector.setHost(listen.host());
         connector.setPort(listen.port());
         // With the usual queue of 50, a burst of connections costs some callers a second or more.
         connector.setAcceptQueueSize(MAX_CONNECTIONS);
         connector.setAcceptedSendBufferSize(SEND_BUFFER_BYTES);
-        connector.addEventListener(connections);
         // The table sees a socket only once it has been set up, and a flood can be accepted faster than that.
         jetty.addBean(new NetworkConnectionLimit(MAX_CONNECTIONS + MAX_BEING_SET_UP, connector));
         return connector;

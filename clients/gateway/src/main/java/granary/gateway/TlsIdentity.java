@@ -23,6 +23,11 @@ import java.util.Base64;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import javax.net.ssl.SSLEngine;
+import org.eclipse.jetty.io.ArrayByteBufferPool;
+import org.eclipse.jetty.io.EndPoint;
+import org.eclipse.jetty.io.ssl.SslConnection;
+import org.eclipse.jetty.server.Connector;
 import org.eclipse.jetty.server.HttpConnectionFactory;
 import org.eclipse.jetty.server.SecureRequestCustomizer;
 import org.eclipse.jetty.server.SslConnectionFactory;
@@ -36,6 +41,9 @@ import org.eclipse.jetty.util.ssl.SslContextFactory;
 record TlsIdentity(KeyStore store, Instant expires) {
     private static final Pattern PKCS8 = Pattern.compile("-----BEGIN PRIVATE KEY-----([A-Za-z0-9+/=\\s]+)-----END");
     private static final Duration HTTPS_ONLY_FOR = Duration.ofDays(365);
+
+    /** Of each size. The server's own pool would keep in the heap all that a flood has once needed. */
+    private static final int MAX_SPARE_BUFFERS = 512;
 
     /** Throws a {@link SetupException} for whatever would otherwise show only as a failed handshake. */
     static TlsIdentity read(GatewayConfig.TlsFiles files) {
@@ -71,7 +79,13 @@ record TlsIdentity(KeyStore store, Instant expires) {
         // The SNI check is off because OriginPolicy checks the host name, and gives a clearer error.
         http.getHttpConfiguration()
                 .addCustomizer(new SecureRequestCustomizer(false, HTTPS_ONLY_FOR.toSeconds(), false));
-        return new SslConnectionFactory(context, http.getProtocol());
+        var buffers = new ArrayByteBufferPool(0, -1, -1, MAX_SPARE_BUFFERS);
+        return new SslConnectionFactory(context, http.getProtocol()) {
+            @Override
+            protected SslConnection newSslConnection(Connector connector, EndPoint socket, SSLEngine engine) {
+                return new SslConnection(buffers, connector.getExecutor(), context, socket, engine, false, false);
+            }
+        };
     }
 
     private static List<X509Certificate> chain(Path file) {

@@ -2,14 +2,20 @@ package granary.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import granary.files.settings.HostAndPort;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStreamReader;
 import java.math.BigInteger;
+import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -19,8 +25,12 @@ import java.security.KeyStore;
 import java.security.spec.ECGenParameterSpec;
 import java.security.spec.ECParameterSpec;
 import java.security.spec.ECPrivateKeySpec;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Base64;
+import java.util.HexFormat;
 import java.util.List;
+import javax.net.SocketFactory;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLSocket;
@@ -69,6 +79,48 @@ class GatewayTlsTest extends SilentLedgerFixture {
         assertThatThrownBy(() -> restartWith("reading = \"yes\"")).hasMessageContaining("line 1");
         Files.setPosixFilePermissions(dir.resolve("own.key"), PosixFilePermissions.fromString("rw-r--r--"));
         assertThatThrownBy(() -> restartWith(SETTINGS)).hasMessageContaining("chmod");
+    }
+
+    /** B3360. Each of these holds over 100 kB, and they are far fewer than the connections that a gateway keeps. */
+    @ParameterizedTest
+    @ValueSource(strings = {"hello", "head", "head under TLS"})
+    void connectionsThatStallWithMuchInputAreEvictedAndIdleOnesAreNot(String within) throws Exception {
+        SocketFactory usual = SocketFactory.getDefault();
+        if (!within.equals("head")) {
+            usual = certify("own", "EC").getSocketFactory();
+            restartWith(SETTINGS);
+        }
+        byte[] input = within.equals("hello")
+                ? Arrays.copyOf(HexFormat.of().parseHex("160303400001007d00"), 5 + (1 << 14))
+                : ("GET /ready HTTP/1.1\r\n" + "a:b\r\n".repeat(1500)).getBytes(StandardCharsets.US_ASCII);
+        SocketFactory stalling = within.equals("hello") ? SocketFactory.getDefault() : usual;
+        var sockets = new ArrayList<Socket>();
+        try (Socket idle = usual.createSocket("127.0.0.1", gateway.port())) {
+            assertThat(statusLineOn(idle)).contains(" 200 ");
+            while (sockets.size() < (within.equals("hello") ? 800 : 400)) {
+                sockets.add(stalling.createSocket("127.0.0.1", gateway.port()));
+                sockets.getLast().getOutputStream().write(input);
+            }
+
+            // The server's own patience with a silent caller is 30 seconds.
+            sockets.getFirst().setSoTimeout(15_000);
+            assertThat(catchThrowable(sockets.getFirst().getInputStream()::readAllBytes))
+                    .satisfiesAnyOf(
+                            none -> assertThat(none).isNull(),
+                            reset -> assertThat(reset).isNotInstanceOf(SocketTimeoutException.class));
+            assertThat(statusLineOn(idle)).contains(" 200 ");
+        } finally {
+            for (Socket socket : sockets) {
+                socket.close();
+            }
+        }
+    }
+
+    private static String statusLineOn(Socket socket) throws IOException {
+        socket.getOutputStream()
+                .write("HEAD /v1/errors HTTP/1.1\r\nHost: 127.0.0.1\r\n\r\n".getBytes(StandardCharsets.US_ASCII));
+        var head = new BufferedReader(new InputStreamReader(socket.getInputStream(), StandardCharsets.US_ASCII));
+        return head.lines().takeWhile(line -> !line.isEmpty()).toList().getFirst();
     }
 
     /** B2648. */
