@@ -80,9 +80,22 @@ class EpochFilesTest {
                 HandoverFile.toJson(knowing("first second").epoch(), 0).toString(), FOUNDING);
 
         assertThat(trueTexts(FOUNDING.epoch())).hasSize(4).allSatisfy(text -> {
-            assertThat(verdictOn(text, FOUNDING)).isEqualTo("unproven");
+            assertThat(check(text, FOUNDING)).isInstanceOf(FileVerdict.LacksHandover.class);
             assertThat(verdictOn(text, reader)).isEqualTo("historic");
         });
+    }
+
+    @Test
+    void noTrueFileIsCalledFalseWhicheverHandoversItAndItsReaderLack() {
+        assertThat(ROWS).filteredOn(row -> !row.verdict().equals("unproven")).allSatisfy(row -> {
+            for (String text : textsOf(row, FOUNDING.epoch())) {
+                assertThat(check(text, FOUNDING)).as(row.name()).isNotInstanceOf(FileVerdict.NotGenuine.class);
+                assertThat(check(text, knowing("first"))).as(row.name()).isNotInstanceOf(FileVerdict.NotGenuine.class);
+            }
+        });
+        assertThat(trueTexts(knowing("first").epoch()))
+                .allSatisfy(text -> assertThat(check(text.replace(hexOf("first"), hexOf("second")), FOUNDING))
+                        .isInstanceOf(FileVerdict.LacksHandover.class));
     }
 
     @Test
@@ -131,13 +144,16 @@ class EpochFilesTest {
         };
     }
 
-    private static String verdictOn(String text, Verifier reader) {
-        FileVerdict<? extends ProofFile> verdict = switch (FileKind.of(text)) {
+    private static FileVerdict<? extends ProofFile> check(String text, Verifier reader) {
+        return switch (FileKind.of(text)) {
             case RECEIPT, OTHER -> ReceiptFile.check(text, reader);
             case PAYMENT -> PaymentFile.check(text, reader);
             case STATEMENT -> StatementFile.check(text, reader);
         };
-        if (verdict instanceof FileVerdict.Genuine<? extends ProofFile> genuine) {
+    }
+
+    private static String verdictOn(String text, Verifier reader) {
+        if (check(text, reader) instanceof FileVerdict.Genuine<? extends ProofFile> genuine) {
             return genuine.file().isHistoric(reader.epoch()) ? "historic" : "proven";
         }
         return "unproven";

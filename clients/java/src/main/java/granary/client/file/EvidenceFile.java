@@ -5,6 +5,7 @@ import granary.protocol.evidence.Evidence;
 import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.Principal;
 import granary.protocol.verify.Conviction;
+import granary.protocol.verify.MissingHandoverException;
 import granary.protocol.verify.Verified;
 import granary.protocol.verify.Verifier;
 import java.util.HexFormat;
@@ -31,14 +32,15 @@ public record EvidenceFile(Evidence evidence, long epoch) implements ProofFile {
 
     /** Verifies the file offline. Throws {@code MalformedException} only if the text is not a JSON object at all. */
     public static FileVerdict<EvidenceFile> check(String json, Verifier verifier) {
-        return ProofJson.check(
-                json,
-                FORMAT,
-                verifier,
-                (proof, own) -> of(
-                        own.evidence(ProofJson.decode(proof, "evidence", Evidence::read))
-                                .orThrow(),
-                        own));
+        // An attestation names no epoch, so only this field tells whether the reader has the keys to judge it by.
+        long epoch = ProofJson.parse(json).path("epoch").asLong(Epoch.FIRST_EPOCH);
+        return ProofJson.check(json, FORMAT, verifier, (proof, own) -> {
+            Evidence evidence = ProofJson.decode(proof, "evidence", Evidence::read);
+            if (epoch > own.epoch().number() && evidence.mayBeOf(epoch)) {
+                throw new MissingHandoverException();
+            }
+            return of(own.evidence(evidence).orThrow(), own);
+        });
     }
 
     public String kind() {

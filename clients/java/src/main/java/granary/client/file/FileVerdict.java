@@ -5,4 +5,7 @@ public sealed interface FileVerdict<T> {
     record Genuine<T>(T file) implements FileVerdict<T> {}
 
     record NotGenuine<T>(String reason) implements FileVerdict<T> {}
+
+    /** The file is of an epoch that neither it nor its reader has the handovers for, so it may be true or false. */
+    record LacksHandover<T>() implements FileVerdict<T> {}
 }

@@ -5,6 +5,10 @@ import granary.protocol.codec.LayoutReader;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.genesis.Epoch;
 import granary.protocol.verify.CharteredEpoch;
+import granary.protocol.verify.Fault;
+import granary.protocol.verify.MissingHandoverException;
+import granary.protocol.verify.Rejected;
+import granary.protocol.verify.Verdict;
 import granary.protocol.verify.Verifier;
 import java.util.HexFormat;
 import java.util.List;
@@ -60,12 +64,14 @@ public final class HandoverFile {
     /** Returns the verifier that also knows the handovers of a list, which may be missing. */
     public static Verifier follow(JsonNode list, Verifier verifier) {
         MalformedException.require(list.isMissingNode() || list.isArray(), "the handovers are not a list");
-        return MalformedException.naming(
+        Verdict<Verifier> verdict = MalformedException.naming(
                 FIELD,
                 () -> verifier.after(
-                                list.valueStream().map(HandoverFile::decode).toList())
-                        .orThrow()
-                        .value());
+                        list.valueStream().map(HandoverFile::decode).toList()));
+        if (verdict.equals(new Rejected<Verifier>(Fault.UNKNOWN_EPOCH))) {
+            throw new MissingHandoverException();
+        }
+        return MalformedException.naming(FIELD, verdict::orThrow).value();
     }
 
     private static String hex(Handover handover) {

@@ -4,6 +4,7 @@ import granary.protocol.codec.JsonErrors;
 import granary.protocol.codec.LayoutReader;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.genesis.Epoch;
+import granary.protocol.verify.MissingHandoverException;
 import granary.protocol.verify.Verifier;
 import java.util.HexFormat;
 import java.util.LinkedHashSet;
@@ -71,6 +72,8 @@ final class ProofJson {
             T file = verify.apply(shown.path("proof"), verifier);
             compare("", withoutHandovers(shown), withoutHandovers(parse(file.toJson(verifier.epoch()))));
             return new FileVerdict.Genuine<>(file);
+        } catch (MissingHandoverException _) {
+            return new FileVerdict.LacksHandover<>();
         } catch (MalformedException e) {
             return new FileVerdict.NotGenuine<>(String.valueOf(e.getMessage()));
         }

@@ -4,6 +4,7 @@ import granary.protocol.chain.Handover;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.genesis.Epoch;
 import granary.protocol.statement.AccountStatement;
+import granary.protocol.verify.MissingHandoverException;
 import granary.protocol.verify.Verifier;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -30,6 +31,8 @@ public record StatementFile(AccountStatement statement) implements ProofFile {
                         verifier.after(StatementCsv.handoversIn(text)).orThrow().value());
                 StatementCsv.compare(text, file.toCsv());
                 return new FileVerdict.Genuine<>(file);
+            } catch (MissingHandoverException _) {
+                return new FileVerdict.LacksHandover<>();
             } catch (MalformedException e) {
                 return new FileVerdict.NotGenuine<>(e.getMessage() + StatementCsv.ADVICE);
             }

@@ -42,9 +42,10 @@ public final class StatementVerifier {
     public Verdict<AccountStatement> statement(AccountStatement statement) {
         var whole = EntryChainQuery.endOf(statement.account(), statement.fromMillis(), statement.toMillis());
         EntryChainPage chain = statement.chain();
-        if (!register.record(statement.accountProof()).holds()
-                || !register.record(statement.assetProof()).holds()) {
-            return new Rejected<>(Fault.BAD_PROOF);
+        for (RecordProof proof : List.of(statement.accountProof(), statement.assetProof())) {
+            if (register.record(proof) instanceof Rejected<RecordProof>(Fault fault)) {
+                return new Rejected<>(fault);
+            }
         }
         Fault fault = faultInChain(whole, chain);
         if (fault == null && !dated(chain, statement.accountProof().seal()).holds()) {
@@ -102,8 +103,9 @@ public final class StatementVerifier {
     }
 
     private @Nullable Fault faultInChain(EntryChainQuery query, EntryChainPage page) {
-        if (!page.later().map(later -> follows(query, later)).orElse(true)) {
-            return Fault.BAD_PROOF;
+        Fault inLater = page.later().map(later -> faultInLater(query, later)).orElse(null);
+        if (inLater != null) {
+            return inLater;
         }
         Hash head = page.later().map(later -> later.entry().previous()).orElse(query.head());
         List<Entry> entries = page.entries();
@@ -126,13 +128,16 @@ public final class StatementVerifier {
      * Checks that the entry is proven and lies after the period. The caller shows that it is the first such entry, by
      * checking that its predecessor lies before the period's end.
      */
-    private boolean follows(EntryChainQuery query, EntryProof later) {
-        return query.isAtEnd()
-                && later.entry().account() == query.account()
-                && later.entry().timeMillis() >= query.toMillis()
-                && execution.seal(later.seal()) instanceof Verified<Seal> seal
-                && execution
-                        .entries(seal, later.block(), List.of(later.proven()))
-                        .holds();
+    private @Nullable Fault faultInLater(EntryChainQuery query, EntryProof later) {
+        if (!query.isAtEnd()
+                || later.entry().account() != query.account()
+                || later.entry().timeMillis() < query.toMillis()) {
+            return Fault.BAD_PROOF;
+        }
+        return switch (execution.seal(later.seal())) {
+            case Rejected<Seal>(Fault fault) -> fault;
+            case Verified<Seal> seal ->
+                execution.entries(seal, later.block(), List.of(later.proven())).holds() ? null : Fault.BAD_PROOF;
+        };
     }
 }

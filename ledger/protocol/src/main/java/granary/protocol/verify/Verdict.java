@@ -15,7 +15,10 @@ public sealed interface Verdict<T> permits Verified, Rejected {
     default Verified<T> orThrow() {
         return switch (this) {
             case Verified<T> verified -> verified;
-            case Rejected<T>(Fault fault) -> throw new MalformedException(fault.explanation());
+            case Rejected<T>(Fault fault) ->
+                throw fault == Fault.UNKNOWN_EPOCH
+                        ? new MissingHandoverException()
+                        : new MalformedException(fault.explanation());
         };
     }
 }

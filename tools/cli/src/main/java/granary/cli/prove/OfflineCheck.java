@@ -12,6 +12,7 @@ import granary.member.ceremony.GenesisSummary;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.genesis.GenesisFile;
 import granary.protocol.verify.Fault;
+import granary.protocol.verify.MissingHandoverException;
 import granary.protocol.verify.Verifier;
 import granary.runtime.DirectorySource;
 import granary.runtime.SetupException;
@@ -35,7 +36,7 @@ final class OfflineCheck {
             "\nIts epoch has ended, and whoever has kept that epoch's keys could forge such a file. If you doubt it, ask the ledger for the same proof again.";
 
     private static final String NO_HANDOVERS =
-            "\nA gateway leaves the handovers out of a payment's answer. Give its /v1/handovers with --handovers, or ask it again with ?handovers=true.";
+            "\nA gateway can leave the handovers out of an answer. Give its /v1/handovers with --handovers, or ask it again with ?handovers=true.";
 
     @Parameters(paramLabel = "FILE", description = "The file to check.")
     Path file;
@@ -86,22 +87,28 @@ final class OfflineCheck {
                                 : "Genuine. " + proven.forPeople());
                 yield ExitCode.DONE;
             }
+            case FileVerdict.LacksHandover<T> _ -> throw unproven(NO_HANDOVERS);
             case FileVerdict.NotGenuine<T>(String quoting) -> {
                 // The reason may quote a forger's text, whose control characters could erase the line and print
                 // "Genuine".
                 String reason = SafeText.of(quoting);
                 shown.put("valid", false);
                 shown.put("reason", reason);
-                if (quoting.equals(Fault.UNKNOWN_EPOCH.explanation())) {
-                    throw new UnfinishedException(
-                            "without the handovers it is not known whether the file is genuine",
-                            shown,
-                            "NOT proven: " + reason + "." + NO_HANDOVERS);
-                }
                 common.print(shown, "NOT genuine: " + reason + ".");
                 yield ExitCode.REFUSED;
             }
         };
+    }
+
+    private static UnfinishedException unproven(String advice) {
+        String reason = Fault.UNKNOWN_EPOCH.explanation();
+        var shown = new LinkedHashMap<String, Object>();
+        shown.put("valid", false);
+        shown.put("reason", reason);
+        return new UnfinishedException(
+                "without the handovers it is not known whether the file is genuine",
+                shown,
+                "NOT proven: " + reason + "." + advice);
     }
 
     private Verifier verifier() {
@@ -112,6 +119,9 @@ final class OfflineCheck {
             return handoversFile == null
                     ? verifier
                     : HandoverFile.read(UserFiles.read(handoversFile, MAX_BYTES), verifier);
+        } catch (MissingHandoverException _) {
+            throw unproven(
+                    "\n" + handoversFile + " lacks an earlier handover. Give the whole of a gateway's /v1/handovers.");
         } catch (MalformedException e) {
             throw new SetupException(
                     "cannot use " + handoversFile + ": " + SafeText.of(String.valueOf(e.getMessage())), e);

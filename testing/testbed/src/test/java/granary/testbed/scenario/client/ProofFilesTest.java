@@ -10,6 +10,7 @@ import granary.client.file.ReceiptFile;
 import granary.protocol.chain.Vote;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.evidence.Evidence;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Signed;
 import granary.protocol.port.NodeIdentity;
@@ -90,11 +91,25 @@ class ProofFilesTest {
         assertEveryCharacterMatters(guilty.toJson(stage.genesis), text -> EvidenceFile.check(text, verifier));
     }
 
+    /** B3361. */
+    @Test
+    void evidenceOfAnEpochThatTheReaderLacksIsNotCalledFalse() {
+        NodeIdentity orderer = stage.keys.identity(NodeId.ordering(2));
+        long view = Epoch.openingViewOf(1) + 7;
+        var votes = new Evidence.ConflictingVotes(
+                orderer.signed(Vote.toFinalize(view, stage.genesis.network())), orderer.signed(Vote.toNullify(view)));
+        String text = new EvidenceFile(votes).toJson(stage.genesis).replaceFirst("\\{", "{\"epoch\": 1,");
+
+        assertThat(EvidenceFile.check(text, verifier)).isInstanceOf(FileVerdict.LacksHandover.class);
+    }
+
     private static void assertEveryCharacterMatters(String text, Function<String, FileVerdict<?>> check) {
         for (int at = 0; at < text.length(); at++) {
             if (Character.isLetterOrDigit(text.charAt(at))) {
                 String changed = text.substring(0, at) + (text.charAt(at) == '1' ? '2' : '1') + text.substring(at + 1);
-                assertThat(check.apply(changed)).as(changed).isInstanceOf(FileVerdict.NotGenuine.class);
+                assertThat(check.apply(changed))
+                        .as(changed)
+                        .isInstanceOfAny(FileVerdict.NotGenuine.class, FileVerdict.LacksHandover.class);
             }
         }
     }
