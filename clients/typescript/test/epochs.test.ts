@@ -122,6 +122,16 @@ test('files of a later epoch are those that Java writes, and need only genesis',
   ];
   assert.deepEqual(verdicts.map(words), ['proven', 'proven', 'proven', 'proven']);
   assert.equal(GENESIS.epoch.number, 0);
+
+  const short = (text: string) =>
+    JSON.stringify(JSON.parse(text), (name, value) => (name === 'handovers' ? undefined : value));
+  for (const verdict of [
+    verifyReceiptFile(GENESIS, short(receipt)),
+    verifyStatementFile(GENESIS, short(json)),
+    verifyPaymentFile(GENESIS, short(payment)),
+  ]) {
+    assert.ok(!verdict.genuine && verdict.lacksHandover);
+  }
 });
 
 describe('a client', () => {

@@ -4,17 +4,23 @@
  */
 import { isObject, type Json, type JsonObject, parseJson, printJson, textIn, textsIn } from '../codec/json.ts';
 import { safeText } from '../draft/safe-text.ts';
-import { holds, isVerdict, wellFormed } from '../errors.ts';
+import { holds, isVerdict, ProofError, wellFormed } from '../errors.ts';
 import type { Genesis } from '../ledger/genesis.ts';
 import { epochOf, isHistoric, type Seal, type Trail } from '../proof/seal.ts';
 
 /**
  * The verdict on a file. `passed` tells, in words for people, which checks held before the end or the failure. A
  * `historic` file rests on keys that have retired. They could have forged it, though with no date after their epoch.
+ * A file that `lacksHandover` could not be checked, and may be true or false.
  */
 export type FileVerdict<T> =
   | { readonly genuine: true; readonly value: T; readonly historic?: true; readonly passed: readonly string[] }
-  | { readonly genuine: false; readonly reason: string; readonly passed: readonly string[] };
+  | {
+      readonly genuine: false;
+      readonly reason: string;
+      readonly lacksHandover?: true;
+      readonly passed: readonly string[];
+    };
 
 interface Finding<T> {
   readonly value: T;
@@ -29,7 +35,8 @@ export function find<T>(check: (trail: Trail) => Finding<T>): FileVerdict<T> {
     return { genuine: true, value, ...(isHistoric(genesis, seals) && { historic: true }), passed };
   } catch (error) {
     if (!isVerdict(error)) throw error;
-    return { genuine: false, reason: safeText(error.message), passed };
+    const lacksHandover = error instanceof ProofError && error.fault === 'unknown-epoch';
+    return { genuine: false, reason: safeText(error.message), ...(lacksHandover && { lacksHandover }), passed };
   }
 }
 

@@ -1,9 +1,9 @@
 import { fromBase64 } from '../codec/bytes.ts';
-import { isObject } from '../codec/json.ts';
 import { GatewayLiedError, isVerdict, NoAnswerError, type Problem, wellFormed } from '../errors.ts';
+import { fieldsOf } from './reply-fields.ts';
 import { overFetch, type Transport, usualTransport } from './transport.ts';
 
-/** Parsed, a hostile reply takes many times its length. The longest true one is a page of a feed, of a few MiB. */
+/** The longest true reply is a page of a feed, of a few MiB. */
 const MAX_REPLY_BYTES = 16 * 2 ** 20;
 const FIRST_PAUSE_MILLIS = 50;
 const LONGEST_PAUSE_MILLIS = 2000;
@@ -82,6 +82,8 @@ export class Link {
         ? ({ method: 'GET', headers } as const)
         : ({ method: 'POST', body, headers: { 'Content-Type': 'application/json', ...headers } } as const);
     try {
+      // A signal that has aborted already fires no event.
+      if (signal.aborted) throw new Error('the time is up');
       const { status, text } = await this.#transport({ url: this.#base + path, maxBytes, signal, ...request });
       return { status, reply: fieldsOf(text) };
     } catch (error) {
@@ -107,16 +109,6 @@ export function unprovable(reason: string): NoAnswerError {
 export function isWorthRetrying(problem: Problem | undefined): boolean {
   if (problem === UNPROVABLE) return false;
   return problem === undefined || problem.status < 400 || problem.status >= 500 || [408, 429].includes(problem.status);
-}
-
-/** What is not a JSON object, such as a proxy's error page, has no fields. */
-function fieldsOf(text: string): Record<string, unknown> {
-  try {
-    const parsed = JSON.parse(text);
-    return isObject(parsed) ? parsed : {};
-  } catch {
-    return {};
-  }
 }
 
 function textOf(value: unknown): string | undefined {

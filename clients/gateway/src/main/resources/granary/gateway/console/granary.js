@@ -3337,7 +3337,8 @@ function find(check) {
     return { genuine: true, value, ...isHistoric(genesis, seals) && { historic: true }, passed };
   } catch (error) {
     if (!isVerdict(error)) throw error;
-    return { genuine: false, reason: safeText(error.message), passed };
+    const lacksHandover = error instanceof ProofError && error.fault === "unknown-epoch";
+    return { genuine: false, reason: safeText(error.message), ...lacksHandover && { lacksHandover }, passed };
   }
 }
 function openFile(genesis, format, text2) {
@@ -5635,6 +5636,46 @@ function returnOfFirst(genesis, page, account, amount) {
   };
 }
 
+// src/gateway/reply-fields.ts
+var MAX_VALUES = 1e5;
+var [QUOTE, BACKSLASH, COMMA, OPEN_OBJECT, CLOSE_OBJECT, OPEN_LIST, CLOSE_LIST] = [...'"\\,{}[]'].map(
+  (char) => char.charCodeAt(0)
+);
+function fieldsOf(text2) {
+  try {
+    const parsed = JSON.parse(text2.length <= MAX_VALUES ? text2 : withoutCrowdedFields(text2));
+    return isObject(parsed) ? parsed : {};
+  } catch {
+    return {};
+  }
+}
+function withoutCrowdedFields(text2) {
+  const kept = [];
+  let [depth, start, values, keptValues] = [0, 0, 0, 0];
+  if (!text2.trimStart().startsWith("{")) return "";
+  for (let at = 0; at < text2.length && keptValues <= 2 * MAX_VALUES; at++) {
+    const char = text2.charCodeAt(at);
+    if (char === QUOTE) {
+      for (at++; at < text2.length && text2.charCodeAt(at) !== QUOTE; at++) if (text2.charCodeAt(at) === BACKSLASH) at++;
+    } else if (char === OPEN_OBJECT || char === OPEN_LIST) {
+      if (depth++ === 0) start = at + 1;
+      values++;
+    } else if (depth === 1 && (char === COMMA || char === CLOSE_OBJECT)) {
+      if (values <= MAX_VALUES) {
+        kept.push(text2.slice(start, at));
+        keptValues += values + 1;
+      }
+      if (char === CLOSE_OBJECT) return `{${kept.join()}}`;
+      [start, values] = [at + 1, 0];
+    } else if (char === CLOSE_OBJECT || char === CLOSE_LIST) {
+      if (--depth === 0) return "";
+    } else if (char === COMMA) {
+      values++;
+    }
+  }
+  return "";
+}
+
 // src/gateway/transport.ts
 var MAX_IDLE_CONNECTIONS = 2048;
 var IDLE_MILLIS = 2e4;
@@ -5743,6 +5784,7 @@ var Link = class {
     const headers = Object.assign({}, own, this.#authorization);
     const request = body === void 0 ? { method: "GET", headers } : { method: "POST", body, headers: { "Content-Type": "application/json", ...headers } };
     try {
+      if (signal.aborted) throw new Error("the time is up");
       const { status, text: text2 } = await this.#transport({ url: this.#base + path, maxBytes, signal, ...request });
       return { status, reply: fieldsOf(text2) };
     } catch (error) {
@@ -5763,14 +5805,6 @@ function unprovable(reason) {
 function isWorthRetrying(problem) {
   if (problem === UNPROVABLE) return false;
   return problem === void 0 || problem.status < 400 || problem.status >= 500 || [408, 429].includes(problem.status);
-}
-function fieldsOf(text2) {
-  try {
-    const parsed = JSON.parse(text2);
-    return isObject(parsed) ? parsed : {};
-  } catch {
-    return {};
-  }
 }
 function textOf2(value) {
   return typeof value === "string" ? value.slice(0, 500) : void 0;

@@ -133,6 +133,9 @@ function show(file, finding, describe) {
 }
 
 function refusal(file, finding) {
+  if (finding.lacksHandover) {
+    return unchecked(file, 'It is of an epoch whose handover is missing. Ask for it again with ?handovers=true.');
+  }
   return verdict('bad', 'Not genuine. Do not rely on this file.', file, [h('h3.label', 'Checks'), checks(finding)]);
 }
 
