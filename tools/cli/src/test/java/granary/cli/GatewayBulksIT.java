@@ -140,7 +140,7 @@ class GatewayBulksIT extends GatewayFixture {
                             .formatted(paid.account(), paid.sequence())));
         }
 
-        JsonNode returned = gateway.signed(OPERATIONS_BULK + "?wait=90", transactions(10_000, returns::get))
+        JsonNode returned = gateway.signed(OPERATIONS_BULK + "?wait=45", transactions(10_000, returns::get))
                 .ok();
 
         assertThat(returned.get("settled").intValue()).isEqualTo(10_000);
