@@ -148,7 +148,8 @@ final class Catalogue {
                 script("readme", Part.Kind.DOWNLOADING_SCRIPT, NETWORK_CORES, 200, "scripts/check-readme"),
                 script("epochs", Part.Kind.SCRIPT, NETWORK_CORES, 200, "scripts/check-epochs"),
                 script("members", Part.Kind.SCRIPT, NETWORK_CORES, 200, "scripts/check-epochs members"),
-                script("upgrades", Part.Kind.SCRIPT, NETWORK_CORES, 400, "scripts/check-epochs upgrades"),
+                script("upgrades", Part.Kind.DOWNLOADING_SCRIPT, NETWORK_CORES, 450, "scripts/check-epochs upgrades"),
+                script("next-upgrade", Part.Kind.SCRIPT, NETWORK_CORES, 400, "scripts/check-epochs next-upgrade"),
                 script("lint", Part.Kind.SCRIPT, 1, 10, "scripts/lint"),
                 script("nemesis", Part.Kind.SCRIPT, NETWORK_CORES, 300, "scripts/check-under-faults"),
                 script(Part.RELEASE, Part.Kind.DOWNLOADING_SCRIPT, NETWORK_CORES, 300, "scripts/check-release try"));

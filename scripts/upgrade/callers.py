@@ -1,11 +1,13 @@
 """Pays through a member's gateways until SIGTERM, and then checks every answer.
 
-Each argument is HOST:PORT=TOKEN_FILE. By then the ledger must run the version of next-release.
+Each argument is HOST:PORT=TOKEN_FILE. By then the ledger must run the new version.
+REFUSED_BY_THE_NEW_VERSION in the environment is an amount that only the old version pays, if there is one.
 """
 
 import http.client
 import itertools
 import json
+import os
 import signal
 import sys
 import threading
@@ -16,7 +18,8 @@ from pathlib import Path
 from typing import Any
 
 CALLERS = 32
-REFUSED_BY_THE_NEXT_VERSION = 13
+MAX_AMOUNT = 13
+REFUSED_AMOUNT = int(os.environ.get("REFUSED_BY_THE_NEW_VERSION", "0"))
 PAYER, PAYEE = 0, 4
 PATIENCE_SECONDS = 150
 
@@ -80,7 +83,7 @@ def call(caller: int) -> list[tuple[Order, Result, float]]:
     record: list[tuple[Order, Result, float]] = []
     lent = 0
     while not stopping.is_set():
-        amount = 1 + (caller + len(record)) % REFUSED_BY_THE_NEXT_VERSION
+        amount = 1 + (caller + len(record)) % MAX_AMOUNT
         payer, payee = (PAYEE, PAYER) if amount <= lent else (PAYER, PAYEE)
         order = Order(f"{caller}-{len(record)}", payer, payee, amount)
         began = time.monotonic()
@@ -118,9 +121,7 @@ def main() -> None:
         if again != result
     ]
     for order, result, _ in record:
-        refused = (
-            order.amount == REFUSED_BY_THE_NEXT_VERSION and result.height > boundary
-        )
+        refused = order.amount == REFUSED_AMOUNT and result.height > boundary
         if result.outcome != ("refused:bad-amount" if refused else "settled"):
             problems.append(
                 f"{order} had {result}, and the new version began at {boundary}"
@@ -128,10 +129,10 @@ def main() -> None:
     sides = {
         result.height > boundary
         for order, result, _ in record
-        if order.amount == REFUSED_BY_THE_NEXT_VERSION
+        if order.amount == MAX_AMOUNT
     }
     if sides != {False, True}:
-        problems.append("the load did not try the changed rule under both versions")
+        problems.append("the load did not pay its largest amount under both versions")
     expected = opening_balance + sum(
         moved(order, result) for order, result, _ in record
     )
