@@ -20,9 +20,9 @@ The same mistake needed no TLS: each header of four bytes in an unfinished head 
 
 | Connections | Live heap before | After |
 |---|---|---|
-| 12,000, each within a short first record | 357 MB | 182 MB |
-| 12,000, each within a hello of 32 kB | 738 MB | 154 MB |
-| 12,000, each after a long hello | Out of memory | 234 MB |
+| 12,000, each within a short first record | 357 MB | 184 MB |
+| 12,000, each within a hello of 32 kB | 738 MB | 49 MB |
+| 12,000, each after a long hello | Out of memory | 141 MB |
 
 An idle TLS connection was measured at 10 kB, with 5,900 of them. So the plan for 1 GiB is 512 MiB for requests, 96 for unfinished input, 120 for connections, and about 300 for the caches, the client and the collector.
 No run has filled all of those at once.

@@ -97,9 +97,12 @@ class GatewayTlsTest extends SilentLedgerFixture {
         var sockets = new ArrayList<Socket>();
         try (Socket idle = usual.createSocket("127.0.0.1", gateway.port())) {
             assertThat(statusLineOn(idle)).contains(" 200 ");
-            while (sockets.size() < (within.equals("hello") ? 800 : 400)) {
+            while (sockets.size() < (within.equals("hello") ? 800 : 500)) {
                 sockets.add(stalling.createSocket("127.0.0.1", gateway.port()));
                 sockets.getLast().getOutputStream().write(input);
+                if (sockets.size() % 100 == 1) {
+                    assertThat(statusLineOn(idle)).contains(" 200 ");
+                }
             }
 
             // The server's own patience with a silent caller is 30 seconds.
