@@ -36,6 +36,11 @@ final class EncryptedKey implements StoredKey {
     }
 
     @Override
+    public KeyProtection protection() {
+        return new KeyProtection.Passphrase(passphrases);
+    }
+
+    @Override
     public String storageDescription() {
         return "encrypted file";
     }

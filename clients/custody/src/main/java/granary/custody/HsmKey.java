@@ -120,6 +120,11 @@ final class HsmKey implements StoredKey {
     }
 
     @Override
+    public KeyProtection protection() {
+        return new KeyProtection.Hsm(uri.token());
+    }
+
+    @Override
     public String storageDescription() {
         return uri.tokenName();
     }

@@ -17,6 +17,11 @@ record PlainKey(Signer signer) implements StoredKey {
     }
 
     @Override
+    public KeyProtection protection() {
+        return KeyProtection.NONE;
+    }
+
+    @Override
     public String storageDescription() {
         return "plain file";
     }

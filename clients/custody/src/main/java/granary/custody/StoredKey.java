@@ -14,6 +14,9 @@ public interface StoredKey extends Signer {
     /** Says how the key is stored, in a few words and without any secret. */
     String storageDescription();
 
+    /** How to store a key that is to take this one's place. */
+    KeyProtection protection();
+
     /** Throws unless the key can sign now. */
     default void check() {
         var _ = sign(TEST_MESSAGE.getBytes(StandardCharsets.US_ASCII));

@@ -10,6 +10,7 @@ import granary.client.answer.StatementAnswer;
 import granary.client.answer.StatementSize;
 import granary.client.answer.WholeStateReading;
 import granary.protocol.crypto.Signer;
+import granary.protocol.genesis.ClientId;
 import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.InactiveVersionException;
 import granary.protocol.genesis.Layer;
@@ -56,6 +57,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
@@ -65,6 +67,12 @@ import java.util.function.Predicate;
  * own, so what a caller chains to it may block.
  */
 public final class GranaryClient implements AutoCloseable {
+    /** How long a new client of an admitted member waits for the handover that admitted it. */
+    private static final Duration ADMISSION_WAIT = Duration.ofSeconds(30);
+
+    /** How often it looks whether that handover has come. */
+    private static final Duration ADMISSION_POLL = Duration.ofMillis(20);
+
     private final HostedClient<ClientMachine> hosted;
     private final AtomicReference<Verifier> newest;
     private final ShownFloor floor;
@@ -96,7 +104,8 @@ public final class GranaryClient implements AutoCloseable {
     /**
      * Makes a client that keeps links to all storage nodes and executors, without waiting for them. Many clients may
      * share one runtime. Take the source from {@link DirectorySource#besideGenesis}, which stores the handovers, so that
-     * retired keys cannot fool the client after a restart.
+     * retired keys cannot fool the client after a restart. If the source is from before the member's admission, this waits
+     * up to 30 seconds for that handover, so that the {@link #epoch} knows the member.
      */
     public static GranaryClient connect(ClientRuntime runtime, DirectorySource source, int member, Signer clientKey) {
         return connect(runtime, source, member, clientKey, node -> node.layer() != Layer.ORDERING);
@@ -123,7 +132,21 @@ public final class GranaryClient implements AutoCloseable {
                 newest,
                 floor);
         var _ = client.hosted.ended().whenComplete((_, _) -> client.calls.endAll());
+        client.awaitAdmission(member, clientKey);
         return client;
+    }
+
+    /** A known key with a wrong number needs no wait. */
+    private void awaitAdmission(int member, Signer clientKey) {
+        long deadlineNanos = System.nanoTime() + ADMISSION_WAIT.toNanos();
+        while (!ClientId.isObserver(member)
+                && member >= epoch().members().size()
+                && !epoch().clients().containsKey(clientKey.publicKey())
+                && !hosted.ended().isDone()
+                && !Thread.currentThread().isInterrupted()
+                && System.nanoTime() - deadlineNanos < 0) {
+            LockSupport.parkNanos(ADMISSION_POLL.toNanos());
+        }
     }
 
     /** Returns the executors, and the disperser that a member asks first, which suffice while nothing fails. */

@@ -120,6 +120,11 @@ class HsmKeysIT {
         assertThat(hsm.pkcs11Tool("--list-objects"))
                 .as("a gateway knows this token's PIN")
                 .doesNotContain("governance", "observer");
+
+        // B3365.
+        as("a").offline("ceremony join %s", genesis).done();
+        as("a").offline("charter rekey").done();
+        assertThat(dir.resolve("a/member.next.key")).content().startsWith("pkcs11:");
     }
 
     @ParameterizedTest

@@ -4,19 +4,28 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import granary.cli.folder.LedgerAccess;
 import granary.cli.terminal.ExitCode;
+import granary.client.GranaryClient;
 import granary.client.interbank.RouteFile;
+import granary.client.keys.KeyedPayer;
 import granary.client.keys.PaymentSecret;
+import granary.custody.KeyFiles;
 import granary.files.settings.HostAndPort;
 import granary.gateway.Credentials;
 import granary.gateway.Gateway;
 import granary.gateway.GatewayConfig;
 import granary.localnet.LocalNetwork;
 import granary.member.charter.AmendmentDraft;
+import granary.protocol.crypto.Signer;
+import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.GenesisFile;
+import granary.runtime.ClientRuntime;
+import granary.runtime.DirectorySource;
 import granary.testkit.Slow;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -77,6 +86,7 @@ class MembersIT {
             try (LocalNetwork network = LocalNetwork.open(granary.dir())) {
                 orchard = Terminal.ofMember(dir.resolve("orchard"), network, LATER);
             }
+            aLaterMembersProgramOpensItsPayerWithGenesisAlone(orchard);
             long own = aLaterMembersGatewayOpensItsNextAccount(orchard);
             granary.run("transfer --from %d --to %d --amount 50", FIRST_ACCOUNT, own)
                     .done();
@@ -152,6 +162,17 @@ class MembersIT {
         return Path.of(folder + "/.".repeat((4072 - folder.toString().length()) / 2));
     }
 
+    /** B3363. */
+    private void aLaterMembersProgramOpensItsPayerWithGenesisAlone(Terminal member) {
+        Genesis genesis = GenesisFile.read(member.dir().resolve("genesis.json"));
+        Signer key = KeyFiles.read(member.dir().resolve("member.key"));
+        try (var runtime = new ClientRuntime(1);
+                var client = GranaryClient.connect(runtime, DirectorySource.of(genesis), LATER, key);
+                var keyed = KeyedPayer.open(dir.resolve("key-cache"), client, genesis, LATER, key)) {
+            assertThat(keyed.find("unused", Duration.ofMinutes(2))).isEmpty();
+        }
+    }
+
     private static long aLaterMembersGatewayOpensItsNextAccount(Terminal member) {
         GatewayConfig config = GatewayConfig.of(member.dir()).listeningAt(new HostAndPort("127.0.0.1", 0));
         try (LedgerAccess ledger = LedgerAccess.open(member.dir());
@@ -174,7 +195,8 @@ class MembersIT {
     }
 
     private void aNewKeyPaysOnlyWithTheRightSecret(Terminal granary, Terminal member) throws IOException {
-        String next = member.offline("charter rekey").done().get("key").stringValue();
+        Files.delete(member.dir().resolve("directory"));
+        String next = member.run("charter rekey").done().get("key").stringValue();
         member.offline("charter rekey --finish --timeout 1").json(ExitCode.UNKNOWN);
         Path file = dir.resolve("rekey.json");
         granary.offline("charter draft --client-key Orchard=%s --out %s", next, file)

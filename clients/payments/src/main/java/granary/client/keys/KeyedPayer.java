@@ -50,6 +50,7 @@ public final class KeyedPayer implements AutoCloseable {
     /** The client must be that member's, and the key its first. The folder may be empty, shared, or a copy of any age. */
     public static KeyedPayer open(
             Path cacheFolder, GranaryClient client, Genesis genesis, int member, Signer memberKey) {
+        PaymentSecret.requireAdmitted(client.epoch(), member);
         return open(cacheFolder, client, genesis, member, memberKey, PaymentSecret.of(client.epoch(), memberKey));
     }
 

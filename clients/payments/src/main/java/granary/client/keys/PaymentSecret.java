@@ -83,14 +83,14 @@ public final class PaymentSecret {
 
     /** Reads what {@link #write} wrote. Throws a {@link SetupException} unless it is that member's, on that ledger. */
     public static PaymentSecret read(Path file, Epoch known, int member) {
+        requireAdmitted(known, member);
         List<Signature> lines = KeyFile.privateText(file)
                 .lines()
                 .filter(line -> line.matches("\\p{XDigit}{" + 2 * Signature.BYTES + "}"))
                 .map(line -> Signature.of(HexFormat.of().parseHex(line)))
                 .toList();
         Function<String, Signature> stored = purpose -> lines.get(PURPOSES.indexOf(purpose));
-        if (member >= known.members().size()
-                || lines.size() != PURPOSES.size()
+        if (lines.size() != PURPOSES.size()
                 || !PURPOSES.stream()
                         .allMatch(purpose -> Ed25519.SCHEME.verify(
                                 known.firstKeyOf(member), messageOf(known, purpose), stored.apply(purpose)))) {
@@ -111,6 +111,12 @@ public final class PaymentSecret {
                             .collect(Collectors.joining()));
         } catch (IOException e) {
             throw SetupException.unwritable(file, e);
+        }
+    }
+
+    static void requireAdmitted(Epoch known, int member) {
+        if (member >= known.members().size()) {
+            throw new SetupException("no charter has admitted member " + member + " yet, or no node answered");
         }
     }
 

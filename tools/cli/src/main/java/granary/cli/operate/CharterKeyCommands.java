@@ -63,7 +63,8 @@ final class CharterKeyCommands {
     @Command(
             name = "rekey",
             description =
-                    "A member: store its payment secret in --dir, make its next client key, and print the public half.")
+                    "A member: store its payment secret in --dir, make its next client key, and print the public half."
+                            + " Unless --hsm or --encrypt says otherwise, the next key is protected as the present one is.")
     static final class Rekey extends BaseCommand implements Callable<Integer> {
         @Option(
                 names = "--finish",
@@ -83,7 +84,8 @@ final class CharterKeyCommands {
         public Integer call() throws InterruptedException {
             var rotation = new KeyRotation(MemberFolder.open(common.dir()));
             if (!finishing) {
-                String key = rotation.begin(protection.chosen()).toString();
+                String key = rotation.begin(protection.chosen(), directory.contacts(), timeout.duration())
+                        .toString();
                 common.print(Map.of("key", key), key);
                 return ExitCode.DONE;
             }

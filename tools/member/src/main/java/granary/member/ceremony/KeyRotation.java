@@ -21,16 +21,27 @@ import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /** The two steps by which a member's folder gets a new client key.  */
 public record KeyRotation(MemberFolder folder) {
     private static final Duration POLL = Duration.ofMillis(100);
 
-    /** Stores the payment secret, and only then makes the next key. Returns its public half. */
-    public PublicKey begin(KeyProtection protection) {
+    /**
+     * Stores the payment secret, and only then makes the next key. Returns its public half. It asks the nodes only if the folder
+     * knows of no epoch that named its key.
+     *
+     * @param chosen if this is none, the next key is protected as the present one is
+     */
+    public PublicKey begin(KeyProtection chosen, List<Address> contacts, Duration timeout) throws InterruptedException {
         Path file = folder.dir().resolve(PaymentSecret.FILE);
-        Epoch known = folder.epoch();
+        Epoch known = folder.wasNamedBy(folder.epoch())
+                ? folder.epoch()
+                : await(folder::wasNamedBy, folder.memberKey(), contacts, timeout)
+                        .map(Directory::epoch)
+                        .orElse(folder.epoch());
         // A charter may have replaced the key already.
         Epoch lastNamed = known.history().reversed().stream()
                 .filter(epoch -> epoch.clients().containsKey(folder.memberKey().publicKey()))
@@ -43,6 +54,9 @@ public record KeyRotation(MemberFolder folder) {
                             .formatted(
                                     nextKeyFile(), KeyFiles.read(nextKeyFile()).publicKey()));
         }
+        KeyProtection protection = chosen.equals(KeyProtection.NONE)
+                ? KeyFiles.read(folder.clientKeyFile()).protection()
+                : chosen;
         return KeyFiles.create(nextKeyFile(), protection).publicKey();
     }
 
@@ -57,19 +71,26 @@ public record KeyRotation(MemberFolder folder) {
             throw new SetupException("there is no " + nextKeyFile() + ", so no change of key is under way");
         }
         Signer next = KeyFiles.read(nextKeyFile());
+        Optional<Directory> newest =
+                await(epoch -> epoch.clients().containsKey(next.publicKey()), next, contacts, timeout);
+        newest.ifPresent(naming -> replaceKey(
+                naming, Objects.requireNonNull(naming.epoch().clients().get(next.publicKey()))));
+        return newest.map(Directory::epoch);
+    }
+
+    private Optional<Directory> await(Predicate<Epoch> expected, Signer key, List<Address> contacts, Duration timeout)
+            throws InterruptedException {
         Instant deadline = Instant.now().plus(timeout);
         try (var runtime = new ClientRuntime(1)) {
             var operator = OperatorClient.connect(
                     runtime,
                     DirectorySource.besideGenesis(folder.genesis(), folder.genesisFile())
                             .withContacts(contacts),
-                    next);
+                    key);
             do {
                 Directory newest = operator.directory();
-                Integer member = newest.epoch().clients().get(next.publicKey());
-                if (member != null) {
-                    replaceKey(newest, member);
-                    return Optional.of(newest.epoch());
+                if (expected.test(newest.epoch())) {
+                    return Optional.of(newest);
                 }
                 Thread.sleep(POLL);
             } while (Instant.now().isBefore(deadline));

@@ -332,7 +332,7 @@ public final class MemberFolder {
         return dir.resolve("nodes");
     }
 
-    private Path clientKeyFile() {
+    Path clientKeyFile() {
         return dir.resolve(
                 Files.notExists(dir.resolve(MEMBER_KEY)) && Files.exists(dir.resolve(OBSERVER_KEY))
                         ? OBSERVER_KEY
