@@ -11,12 +11,16 @@ import granary.protocol.transaction.AssetId;
 import granary.protocol.transaction.Keyring;
 import granary.protocol.transaction.Operation;
 import granary.protocol.transaction.Operation.Transfer;
+import granary.protocol.transaction.TransactionBody;
+import granary.testkit.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Five banks that all owe each other. An account's number is its member's times 10, plus its issuer's. */
 class NettingTest {
@@ -84,6 +88,19 @@ class NettingTest {
     @Test
     void leavingOutAMemberThatIsNotInTheSchemeIsAMistake() {
         assertThatThrownBy(() -> Netting.of(aDay(), Set.of(2, 99))).hasMessageContaining("member 99");
+    }
+
+    /** In the control, each bank has one key for all its routes. Every bank has another for its settlement account. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    @KnownBug(value = "B3367", failsWith = "the keys that must sign", controls = 1)
+    void fiveBanksNetInOneTransaction(boolean keyForEachRoute) {
+        assertThat(Netting.of(aDay(), Set.of()).operations().stream()
+                        .map(operation -> ((Transfer) operation).from())
+                        .map(payer -> keyForEachRoute || payer % 10 == EXCHANGE ? payer : payer / 10 * 10)
+                        .distinct())
+                .as("the keys that must sign")
+                .hasSizeLessThanOrEqualTo(TransactionBody.MAX_SIGNERS);
     }
 
     private NettingScheme aDay() {

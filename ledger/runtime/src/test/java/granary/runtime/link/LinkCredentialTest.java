@@ -11,10 +11,12 @@ import granary.protocol.crypto.Signature;
 import granary.protocol.crypto.Signer;
 import granary.protocol.crypto.SignerUnavailableException;
 import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.NodeId;
 import granary.protocol.wire.Wire;
 import granary.runtime.Loopback;
 import granary.runtime.Probe;
 import granary.runtime.monitor.MetricsRegistry;
+import granary.testkit.KnownBug;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.ssl.util.LazyX509Certificate;
@@ -33,6 +35,7 @@ import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Whoever has had a member's key sign one certificate must not be able to connect everywhere, and for ever. */
 class LinkCredentialTest extends LinksFixture {
@@ -144,6 +147,26 @@ class LinkCredentialTest extends LinksFixture {
         Probe restarted = net.start(STORE).nextIncarnation();
 
         assertThat(restarted.nextConnected()).hasToString("member:0");
+    }
+
+    /** In the control the node that is new to the process comes while the HSM is still there. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    @KnownBug(value = "B3366", failsWith = "the link to the newcomer", controls = 1)
+    void aProcessReachesANewNodeWhileItsHsmIsAway(boolean away) {
+        NodeId newcomer = NodeId.execution(0);
+        net.start(STORE);
+        net.start(newcomer);
+        var hsm = new Hsm();
+        assertThat(net.client(net.genesis, hsm, STORE).nextConnected()).isEqualTo(STORE);
+
+        hsm.away = away;
+        Probe client = net.client(net.genesis, hsm, newcomer);
+
+        // The second count comes only after the fall-back on earlier answers has been tried.
+        await(() -> !client.connected.isEmpty()
+                || ((MetricsRegistry) client.host.monitor()).snapshot().getOrDefault("unanswered_challenges", 0L) > 1);
+        assertThat(client.connected).as("the link to the newcomer").containsExactly(newcomer);
     }
 
     /** An application's own signer may throw whatever its library does. */

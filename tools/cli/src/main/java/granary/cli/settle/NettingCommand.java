@@ -147,16 +147,26 @@ public final class NettingCommand extends BaseCommand {
                         + ". Draft again once that has changed, or leave a bank out with --without");
             }
             requireFunds(netting.shortfalls(), scheme, proofBundle);
-            Draft draft = drafting.draft(
-                    Netting.idAt(
-                            drafting.newId(ledger.genesis(), DraftOptions.nowMillis(proofBundle))
-                                    .timeMillis(),
-                            netting.operations()),
-                    netting.operations(),
-                    proofBundle,
-                    ledger.wallet(),
-                    new KeyNames(common),
-                    List.of());
+            Draft draft;
+            try {
+                draft = drafting.draft(
+                        Netting.idAt(
+                                drafting.newId(ledger.genesis(), DraftOptions.nowMillis(proofBundle))
+                                        .timeMillis(),
+                                netting.operations()),
+                        netting.operations(),
+                        proofBundle,
+                        ledger.wallet(),
+                        new KeyNames(common),
+                        List.of());
+            } catch (TradeException e) {
+                throw e.reason() == TradeException.Reason.TOO_LARGE
+                        ? new TradeException(
+                                e.reason(),
+                                e.getMessage()
+                                        + ". Leave a bank out with --without, or have each bank give all its routes' accounts one key")
+                        : e;
+            }
             DraftFiles.create(draft, out);
             return report(
                     netting,
