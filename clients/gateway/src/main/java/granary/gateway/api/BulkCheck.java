@@ -4,7 +4,6 @@ import granary.client.trade.ProofBundle;
 import granary.client.trade.Returns;
 import granary.gateway.access.Signatories;
 import granary.gateway.http.Problem;
-import granary.protocol.genesis.ProtocolVersions;
 import granary.protocol.register.Account;
 import granary.protocol.register.Hold;
 import granary.protocol.transaction.AccountStatus;
@@ -103,8 +102,8 @@ final class BulkCheck {
         Account house = accounts.get(clear.house());
         for (NetPosition position : clear.positions()) {
             Account account = accounts.get(position.account());
-            // From version 4 on, the house gets what a closed account cannot be paid.
-            if (account == null || records.epoch().version() < ProtocolVersions.FOURTH) {
+            if (account == null
+                    || !Operation.Clear.passesOverCreditors(records.epoch().version(), body.operations())) {
                 open.accept(position.account());
             }
             if (house != null && account != null && !account.asset().equals(house.asset())) {

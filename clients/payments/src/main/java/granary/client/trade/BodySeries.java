@@ -40,7 +40,8 @@ public final class BodySeries {
         if (ticket != null) {
             long timeMillis = first.id().timeMillis();
             requireWithinReach(first.id(), ticket.deadlineMillis(), timing);
-            if (ticket.deadlineMillis() < first.id().closesMillis(timing) || ticket.deadlineMillis() >>> 48 != 0) {
+            if (ticket.deadlineMillis() < first.id().closesMillis(timing)
+                    || ticket.deadlineMillis() > Ticket.LATEST_DEADLINE_MILLIS) {
                 throw TradeException.Reason.MALFORMED.because(
                         "a draft's deadline cannot come before its first id's window closes, at "
                                 + Instant.ofEpochMilli(first.id().closesMillis(timing)));

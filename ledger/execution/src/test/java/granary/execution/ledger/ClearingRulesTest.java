@@ -185,7 +185,7 @@ class ClearingRulesTest {
             return;
         }
         // A later step is not blamed on the creditor that was passed over.
-        assertRefused(INSUFFICIENT_FUNDS, 1, HOUSE, clear, new Transfer(HOUSE, 0, 101));
+        assertRefused(INSUFFICIENT_FUNDS, 1, 3, clear, clear(with(3, -2, cover(3, 1)), gets(2, 2)));
 
         market.by(HOUSE).settle(clear);
 
@@ -209,6 +209,15 @@ class ClearingRulesTest {
     }
 
     /** Account 11 cannot be paid, and account 1, in another asset, can. */
+    /** B3371. The seller would otherwise give its goods, while the buyer, who is the house, kept the price. */
+    @Test
+    void aTradeWithOtherOperationsIsRefusedWholeIfItsClearingCannotPay() {
+        var price = new Clear(7, List.of(with(9, -10, openCash()), gets(11, 10)));
+        market.by(BANK).settle(freeze(11));
+
+        assertRefused(ACCOUNT_FROZEN, 1, 11, new Transfer(0, 1, 5), price);
+    }
+
     private void assertStopsOnlyVersion3(Outcome refusal) {
         HoldId cash = market.by(9).place(new PlaceHold(9, 7, 10, 7, 7, PlaceHold.NEVER));
         Operation[] day = {

@@ -86,6 +86,14 @@ class TicketRulesTest {
         assertThat(use(ticket, 0, new Operation.Transfer(0, 1, 1))).isEqualTo(Outcome.TICKET_USED);
     }
 
+    /** B3370. Its record would stay for ever, and no draft has such a deadline. */
+    @Test
+    void aCallOffsDeadlineFitsTheTimeOfAnId() {
+        assertThat(use(ticket((1L << 48) - nowMillis, 0L), 0)).isEqualTo(Outcome.BAD_TICKET);
+        assertThat(use(ticket(Long.MAX_VALUE - nowMillis, 0L), 0)).isEqualTo(Outcome.BAD_TICKET);
+        assertThat(use(ticket((1L << 47), 0L), 0)).isEqualTo(Outcome.SETTLED);
+    }
+
     @Test
     void theThirdVersionStillRefusesThat() {
         Genesis third = fixture.genesis.atVersion(ProtocolVersions.THIRD);

@@ -213,6 +213,14 @@ public sealed interface Operation extends Encodable {
                     "a clearing has 1 to 1,000 positions");
         }
 
+        /**
+         * Whether the house gets what a creditor cannot be paid, in a transaction with these operations. Beside any other kind of operation,
+         * that could leave somebody who has delivered unpaid.
+         */
+        public static boolean passesOverCreditors(int version, List<Operation> operations) {
+            return version >= ProtocolVersions.FOURTH && operations.stream().allMatch(Clear.class::isInstance);
+        }
+
         /** The exact sum of the positions, which must be zero. */
         public BigInteger imbalance() {
             return positions.stream()

@@ -17,6 +17,9 @@ import java.util.List;
  * @param parties the origins that may use it, in rising order. So may the member of any account among them
  */
 public record Ticket(Hash terms, long deadlineMillis, List<Long> parties) implements Encodable {
+    /** No deadline that can be used is later than this, the last time that an id can have. */
+    public static final long LATEST_DEADLINE_MILLIS = (1L << 48) - 1;
+
     /** A ticket is written as a body's last operation, with this tag. */
     static final int TAG = 16;
 

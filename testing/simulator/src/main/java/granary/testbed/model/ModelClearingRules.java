@@ -12,7 +12,8 @@ import java.math.BigInteger;
 import java.util.List;
 
 /** Settling net positions from the holds that the house governs. */
-record ModelClearingRules(int version, ModelTransaction attempt, ModelSigners consent, ModelHoldRules holds) {
+record ModelClearingRules(
+        boolean houseTakesUnpaid, ModelTransaction attempt, ModelSigners consent, ModelHoldRules holds) {
     void clear(Operation.Clear clear) throws ModelRefusal {
         BigInteger sum = BigInteger.ZERO;
         for (NetPosition position : clear.positions()) {
@@ -45,7 +46,7 @@ record ModelClearingRules(int version, ModelTransaction attempt, ModelSigners co
                 new ModelIssuerRules(attempt, consent).checkConsent(account);
                 ModelMoneyRules.checkRoom(account, amount);
             } catch (ModelRefusal unpayable) {
-                if (version < 4) {
+                if (!houseTakesUnpaid) {
                     throw unpayable;
                 }
                 ModelMoneyRules.checkRoom(attempt.account(house.number()), amount);

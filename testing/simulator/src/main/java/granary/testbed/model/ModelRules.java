@@ -147,7 +147,7 @@ public final class ModelRules {
             Operation operation = body.operations().get(step);
             attempt.beginStep(step);
             try {
-                apply(operation, attempt, consent);
+                apply(operation, body.operations(), attempt, consent);
             } catch (ModelRefusal refusal) {
                 var where = new RefusedStep(step, refusal.partyAmong(StepAccounts.all(operation, attempt)));
                 return new Result(key, refusal.outcome(), charter.version() >= 3 ? where : null);
@@ -167,7 +167,8 @@ public final class ModelRules {
         }
     }
 
-    private void apply(Operation operation, ModelTransaction attempt, ModelSigners consent) throws ModelRefusal {
+    private void apply(Operation operation, List<Operation> all, ModelTransaction attempt, ModelSigners consent)
+            throws ModelRefusal {
         var money = new ModelMoneyRules(attempt, consent);
         var accounts = new ModelAccountRules(charter, attempt, consent);
         var holds = new ModelHoldRules(charter, attempt, consent);
@@ -184,7 +185,12 @@ public final class ModelRules {
             case Operation.PostHold post -> holds.post(post);
             case Operation.ReleaseHold release -> holds.release(release);
             case Operation.Clear clear ->
-                new ModelClearingRules(charter.version(), attempt, consent, holds).clear(clear);
+                new ModelClearingRules(
+                                charter.version() >= 4 && all.stream().allMatch(Operation.Clear.class::isInstance),
+                                attempt,
+                                consent,
+                                holds)
+                        .clear(clear);
             case Operation.IssuerControl control ->
                 new ModelIssuerRules(attempt, consent).control(control, charter.members());
         }

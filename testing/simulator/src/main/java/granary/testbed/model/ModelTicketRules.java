@@ -27,7 +27,7 @@ record ModelTicketRules(ModelParameters charter, ModelState records) {
         ModelRefusal.unless(
                 mayUse
                         && moment.timeMillis() <= ticket.deadlineMillis()
-                        && (withinADay || (callsOff && charter.version() >= 4)),
+                        && (withinADay || (callsOff && charter.version() >= 4 && ticket.deadlineMillis() < 1L << 48)),
                 Outcome.BAD_TICKET);
         ModelRefusal.unless(
                 records.latest(new RecordKey.OfTicket(ticket.name())).isEmpty(), Outcome.TICKET_USED);

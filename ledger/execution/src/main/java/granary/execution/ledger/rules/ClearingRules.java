@@ -1,6 +1,5 @@
 package granary.execution.ledger.rules;
 
-import granary.protocol.genesis.ProtocolVersions;
 import granary.protocol.register.Hold;
 import granary.protocol.register.RecordKey;
 import granary.protocol.state.Entry;
@@ -72,8 +71,8 @@ final class ClearingRules {
             HoldRules.end(hold, amount < 0 ? Hold.State.POSTED : Hold.State.RELEASED, context);
         }
         if (amount > 0
-                && context.epoch().version() >= ProtocolVersions.FOURTH
-                && !canBePaid(account, amount, context)) {
+                && !canBePaid(account, amount, context)
+                && Clear.passesOverCreditors(context.epoch().version(), context.operations())) {
             return payHouseInstead(account, amount, cover, house, context);
         }
         Outcome outcome = amount > 0 ? validateCredit(account, amount, context) : validateDebt(account, amount, cover);

@@ -33,7 +33,9 @@ public final class TicketRules {
         boolean isParty =
                 ticket.parties().contains(origin) || (asMember.isPresent() && managesAny(member, ticket, state));
         boolean isEarly = ticket.deadlineMillis() > ledgerMillis + MAX_AHEAD_MILLIS;
-        boolean mayBeEarly = transaction.operations().isEmpty() && state.epoch().version() >= ProtocolVersions.FOURTH;
+        boolean mayBeEarly = transaction.operations().isEmpty()
+                && state.epoch().version() >= ProtocolVersions.FOURTH
+                && ticket.deadlineMillis() <= Ticket.LATEST_DEADLINE_MILLIS;
         if (!isParty || ticket.deadlineMillis() < ledgerMillis || (isEarly && !mayBeEarly)) {
             return Outcome.BAD_TICKET;
         }

@@ -71,6 +71,10 @@ public final class TransactionContext {
         this.ledgerMillis = ledgerMillis;
     }
 
+    List<Operation> operations() {
+        return transaction.operations();
+    }
+
     /** Makes the claim's charges, and runs the operations in order. The first refusal becomes the transaction's outcome. */
     public Outcome run() {
         Claim claim = transaction.claim();
