@@ -1,7 +1,6 @@
 package granary.client.peer;
 
 import granary.protocol.chain.BlockHeader;
-import granary.protocol.chain.Handover;
 import granary.protocol.chain.VoteCertificate;
 import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.NodeId;
@@ -164,7 +163,8 @@ public final class EpochCheck {
                         peerHealth.ban(executor, fault);
                     } else {
                         // The stand-in of a recovery proves nothing to a caller that lacks the handover.
-                        if (header.timeMillis() > tipMillis() && !finalization.equals(Handover.standInFor(header))) {
+                        if (header.timeMillis() > tipMillis()
+                                && finalization.voters().count() > 0) {
                             newestTip = tip;
                         }
                         headerMillis = Math.max(headerMillis, header.timeMillis());
