@@ -141,14 +141,20 @@ public final class DatabaseUrl {
         String usual = String.valueOf(setting.getDefaultValue());
         List<String> choices = setting == PGProperty.SSL || usual.matches("true|false")
                 ? List.of("true", "false")
-                : List.of(Objects.requireNonNullElse(setting.getChoices(), new String[0]));
-        if (WHOLE_NUMBER.matcher(usual).matches()) {
-            // The driver reads these two with a fraction.
-            boolean isUsable = (setting == PGProperty.LOGIN_TIMEOUT || setting == PGProperty.PROTOCOL_VERSION)
+                : setting == PGProperty.PROTOCOL_VERSION
+                        ? List.of("3", "3.0", "3.2")
+                        : List.of(Objects.requireNonNullElse(setting.getChoices(), new String[0]));
+        if (WHOLE_NUMBER.matcher(usual).matches() && choices.isEmpty()) {
+            long least = setting.getName().endsWith("Timeout") ? 0 : Integer.MIN_VALUE;
+            // The driver reads this one with a fraction.
+            boolean isUsable = setting == PGProperty.LOGIN_TIMEOUT
                     ? value.matches("[0-9]+(\\.[0-9]+)?")
-                    : WHOLE_NUMBER.matcher(value).matches() && Long.parseLong(value) <= Integer.MAX_VALUE;
+                    : WHOLE_NUMBER.matcher(value).matches()
+                            && Long.parseLong(value) >= least
+                            && Long.parseLong(value) <= Integer.MAX_VALUE;
             if (!isUsable) {
-                throw new SetupException("in the database's URL, %s must be a number".formatted(setting.getName()));
+                throw new SetupException(
+                        "in the database's URL, %s must be a number within its range".formatted(setting.getName()));
             }
         } else if (!choices.isEmpty()) {
             List<String> words = setting == PGProperty.REQUIRE_AUTH ? List.of(value.split(",", -1)) : List.of(value);

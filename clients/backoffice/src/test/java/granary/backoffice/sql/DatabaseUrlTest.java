@@ -120,6 +120,8 @@ class DatabaseUrlTest {
         "gssencmode=on, gssEncMode must be one of",
         "targetServerType=PRIMARY, targetServerType must be one of",
         "tcpKeepAlive=1, tcpKeepAlive must be one of",
+        "protocolVersion=2, protocolVersion must be one of",
+        "connectTimeout=-1, connectTimeout must be a number",
         "connect_timeout=5s, connectTimeout must be a number"
     })
     void aParameterThatCannotMeanWhatItSaysIsRefused(String query, String complaint) {
