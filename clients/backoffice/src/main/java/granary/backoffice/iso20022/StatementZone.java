@@ -20,8 +20,14 @@ import java.util.stream.Stream;
  * zone, as in {@code 2027-03-01T00:00-06:00[America/Chicago]} (RFC 9557).
  */
 public sealed interface StatementZone {
-    /** It takes 24:00 for the end of a day, as ISO 8601 does. */
-    DateTimeFormatter BOUND = DateTimeFormatter.ISO_ZONED_DATE_TIME.withResolverStyle(ResolverStyle.SMART);
+    /** Parses a bound. It takes 24:00 for the end of a day, as ISO 8601 does, and a leap second for the one before. */
+    static TemporalAccessor parseBound(String text) {
+        // The style that takes 24:00 would also take 31 November for the 30th.
+        var _ = LocalDate.parse(text.replaceFirst("[Tt].*", ""));
+        return DateTimeFormatter.ISO_ZONED_DATE_TIME
+                .withResolverStyle(ResolverStyle.SMART)
+                .parse(text.replace("23:59:60", "23:59:59"));
+    }
 
     /** Returns the local time. Throws a {@link MalformedException} if the bounds leave its day open. */
     OffsetDateTime timeAt(long millis);
@@ -113,7 +119,7 @@ public sealed interface StatementZone {
     /** A command also takes a bare date, or a span before now. */
     private static Stream<TemporalAccessor> parsed(String time) {
         try {
-            return Stream.of(BOUND.parse(time));
+            return Stream.of(parseBound(time));
         } catch (DateTimeParseException _) {
             return Stream.empty();
         }

@@ -3,8 +3,10 @@ package granary.backoffice.iso20022;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.time.DateTimeException;
 import java.time.OffsetDateTime;
 import java.util.Optional;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -36,6 +38,18 @@ class StatementZoneTest {
     })
     void aDayThatTheOffsetsLeaveOpenIsNotGuessed(String from, String to, OffsetDateTime local) {
         assertThatThrownBy(() -> timeAt(from, to, local)).hasMessageContaining("Name the zone");
+    }
+
+    /** B3383. */
+    @Test
+    void aBoundIsAMomentThatExists() {
+        assertThatThrownBy(() -> StatementZone.parseBound("2026-11-31T00:00:00Z"))
+                .isInstanceOf(DateTimeException.class);
+        assertThatThrownBy(() -> StatementZone.parseBound("2027-02-29T24:00Z")).isInstanceOf(DateTimeException.class);
+        assertThat(OffsetDateTime.from(StatementZone.parseBound("2026-11-30T24:00:00.000-06:00")))
+                .isEqualTo("2026-12-01T00:00-06:00");
+        assertThat(OffsetDateTime.from(StatementZone.parseBound("2016-12-31T23:59:60Z")))
+                .isEqualTo("2016-12-31T23:59:59Z");
     }
 
     private static OffsetDateTime timeAt(String from, String to, OffsetDateTime moment) {

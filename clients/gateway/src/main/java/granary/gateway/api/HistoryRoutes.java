@@ -153,7 +153,7 @@ public record HistoryRoutes(GatewayServices services, AssetScaleCache scales, Su
     private static long boundMillis(String name, String text) {
         try {
             return StatementFile.boundMillis(
-                    OffsetDateTime.parse(text, StatementZone.BOUND).toInstant());
+                    OffsetDateTime.from(StatementZone.parseBound(text)).toInstant());
         } catch (DateTimeException | ArithmeticException _) {
             throw Problem.BAD_REQUEST.because("'" + name + "' must be a time such as 2027-09-30T14:00:00Z");
         }
