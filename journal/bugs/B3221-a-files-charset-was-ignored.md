@@ -6,10 +6,10 @@ A file declared ISO-8859-1, and was posted as UTF-8 with `charset=UTF-8`, as HTT
 
 **Cause.** The route gave the parser only the bytes.
 
-**Fix.** The order of RFC 7303 holds: a byte order mark, then the header, then the declaration. Bytes that are not in the header's charset are an error, and so is an unknown charset. A file that is not in the encoding that it declares now hears so.
+**Fix.** A file is read by its declaration, and is refused if that names an encoding outside Unicode, the file is not plain ASCII, and its header or byte order mark says otherwise. A file that is not in the encoding that it declares hears so.
 
-**An option that lost.** Refusing a file whose header and declaration differ would refuse what .NET's `StringWriter` makes, which the standard allows.
+**The option that lost.** The first fix (ed943b61f) followed RFC 7303, by which the header decides. It [paid a file twice](B3380-a-files-header-changed-its-keys.md).
 
-**Cost.** A file that 0.5.0 read garbled now has other texts, so sending it again gives `DU01` and pays nothing. Without the `charset` it reads as it did.
+**Cost.** What .NET's `StringWriter` makes, which declares `utf-16` and is sent as UTF-8, is refused with its cause, though the standard allows it.
 
-**Tests.** `Pain001Test.aByteOrderMarkDecidesAndThenTheCharsetThatAFileIsSentWith` and `bytesThatAreNotInTheirCharsetAreRefused`.
+**Tests.** `Pain001Test.aFileIsReadAsItDeclaresWhateverItIsSentWith` and `aFileWhoseEncodingIsInDoubtIsRefused`.

@@ -1,20 +1,22 @@
 package granary.backoffice.iso20022;
 
+import static java.util.Objects.requireNonNull;
+
 import granary.protocol.codec.MalformedException;
 import granary.runtime.monitor.PrintableText;
 import java.io.BufferedInputStream;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.InputStreamReader;
-import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -24,7 +26,6 @@ import javax.xml.XMLConstants;
 import javax.xml.parsers.ParserConfigurationException;
 import javax.xml.parsers.SAXParserFactory;
 import javax.xml.validation.ValidatorHandler;
-import org.apache.commons.io.ByteOrderMark;
 import org.apache.commons.io.input.BOMInputStream;
 import org.jspecify.annotations.Nullable;
 import org.xml.sax.Attributes;
@@ -33,6 +34,7 @@ import org.xml.sax.Locator;
 import org.xml.sax.SAXException;
 import org.xml.sax.SAXParseException;
 import org.xml.sax.XMLReader;
+import org.xml.sax.ext.Locator2;
 import org.xml.sax.helpers.XMLFilterImpl;
 
 /**
@@ -107,6 +109,9 @@ final class MessageParser extends XMLFilterImpl {
         @Override
         public int read(byte[] target, int offset, int length) throws IOException {
             int count = super.read(target, offset, length);
+            for (int index = 0; index < count && !hasBytesBeyondAscii; index++) {
+                hasBytesBeyondAscii = target[offset + index] < 0;
+            }
             totalBytes += Math.max(0, count);
             heldBytes += Math.max(0, count);
             MalformedException.require(
@@ -131,6 +136,8 @@ final class MessageParser extends XMLFilterImpl {
     private final Set<String> names = new HashSet<>();
     private @Nullable Locator locator;
     private String messageName = "";
+    private String encoding = "";
+    private boolean hasBytesBeyondAscii;
     private int elements;
     private int heldBytes;
     private int heldBytesAtLastTag;
@@ -146,12 +153,16 @@ final class MessageParser extends XMLFilterImpl {
     static Parsed parse(InputStream xml, Optional<Charset> sentIn, List<String> accepted, Parts parts) {
         try {
             var parser = new MessageParser(accepted, parts);
-            parser.parse(sourceOf(new BufferedInputStream(parser.new CountedInput(xml)), sentIn));
+            BOMInputStream bytes = BOMInputStream.builder()
+                    .setInputStream(new BufferedInputStream(parser.new CountedInput(xml)))
+                    .setInclude(true)
+                    .get();
+            Optional<Charset> stated = bytes.hasBOM() ? Optional.of(StandardCharsets.UTF_8) : sentIn;
+            parser.parse(new InputSource(bytes));
+            parser.requireAgreement(stated);
             return new Parsed(parser.messageName, parser.roots.getFirst());
         } catch (SAXParseException e) {
             throw new MalformedException("line " + e.getLineNumber() + ": " + inPlainWords(e));
-        } catch (CharacterCodingException _) {
-            throw new MalformedException("its bytes are not text in the charset that it was sent with");
         } catch (SAXException | IOException e) {
             throw new MalformedException("it cannot be read as XML: " + inPlainWords(e));
         } catch (ParserConfigurationException e) {
@@ -159,18 +170,19 @@ final class MessageParser extends XMLFilterImpl {
         }
     }
 
-    /** By RFC 7303 a byte order mark decides, then the charset that it was sent with, and only then the declaration. */
-    private static InputSource sourceOf(InputStream xml, Optional<Charset> sentIn) throws IOException {
-        if (sentIn.isEmpty()) {
-            return new InputSource(xml);
+    /**
+     * The declaration alone decides how a file is read, since its ids make its payment keys, whoever sends it and with whatever header. The
+     * bytes themselves show whether a Unicode encoding is true. Any other reads all bytes as something, so it must not be contradicted.
+     */
+    private void requireAgreement(Optional<Charset> stated) {
+        if (stated.isPresent()
+                && hasBytesBeyondAscii
+                && !encoding.toUpperCase(Locale.ROOT).matches("(UTF|ISO-10646).*")
+                && !stated.get().equals(Charset.isSupported(encoding) ? Charset.forName(encoding) : null)) {
+            throw new MalformedException(
+                    "it declares %s, but its Content-Type or byte order mark says %s. Make them agree"
+                            .formatted(encoding, stated.get()));
         }
-        BOMInputStream unmarked = BOMInputStream.builder()
-                .setInputStream(xml)
-                .setByteOrderMarks(ByteOrderMark.UTF_8, ByteOrderMark.UTF_16BE, ByteOrderMark.UTF_16LE)
-                .get();
-        Charset charset = unmarked.hasBOM() ? Charset.forName(unmarked.getBOMCharsetName()) : sentIn.get();
-        // A reader that was given only the charset would replace what it cannot decode.
-        return new InputSource(new InputStreamReader(unmarked, charset.newDecoder()));
     }
 
     @Override
@@ -198,6 +210,7 @@ final class MessageParser extends XMLFilterImpl {
     public void startElement(String namespace, String name, String qualifiedName, Attributes attributes)
             throws SAXException {
         if (elements++ == 0) {
+            encoding = ((Locator2) requireNonNull(locator)).getEncoding();
             chooseSchema(namespace, name);
         }
         require(

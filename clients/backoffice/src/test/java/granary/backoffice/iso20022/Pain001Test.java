@@ -278,30 +278,48 @@ class Pain001Test {
         return sizes;
     }
 
-    /** B3221. */
+    /** B3221 and B3380. */
     @ParameterizedTest
     @CsvSource({
-        "ISO-8859-1, UTF-8, false, UTF-8",
-        "utf-16, UTF-8, false, UTF-8",
-        "UTF-8, windows-1252, false, windows-1252",
+        "UTF-8, UTF-8, false, ISO-8859-1",
+        "UTF-8, UTF-8, false, US-ASCII",
         "UTF-8, UTF-8, true, ISO-8859-1",
+        "ISO-8859-1, ISO-8859-1, false, ISO-8859-1",
         "UTF-16, UTF-16LE, true, UTF-8"
     })
-    void aByteOrderMarkDecidesAndThenTheCharsetThatAFileIsSentWith(
-            String declared, Charset real, boolean marked, Charset sentIn) {
-        String xml = (marked ? "\ufeff" : "") + "<?xml version='1.0' encoding='%s'?>".formatted(declared) + FILE;
-
-        assertThat(Pain001.read(new ByteArrayInputStream(xml.getBytes(real)), Optional.of(sentIn), _ -> {})
-                        .transfers())
+    void aFileIsReadAsItDeclaresWhateverItIsSentWith(String declared, Charset real, boolean marked, Charset sentIn) {
+        assertThat(sent(FILE, declared, real, marked, sentIn).transfers())
                 .isEqualTo(read(FILE).transfers());
     }
 
-    @Test
-    void bytesThatAreNotInTheirCharsetAreRefused() {
-        var latin = new ByteArrayInputStream(FILE.getBytes(StandardCharsets.ISO_8859_1));
+    /** Its ids would give other payment keys if the header decided, and its references would be garbled if the declaration did. */
+    @ParameterizedTest
+    @CsvSource({
+        "ISO-8859-1, UTF-8, false, UTF-8, declares ISO-8859-1",
+        "ISO-8859-1, UTF-8, true, ISO-8859-1, declares ISO-8859-1",
+        "ISO-8859-1, ISO-8859-1, false, UTF-8, declares ISO-8859-1",
+        "utf-16, UTF-8, false, UTF-8, encoding that it declares",
+        "UTF-8, windows-1252, false, windows-1252, UTF-8"
+    })
+    void aFileWhoseEncodingIsInDoubtIsRefused(
+            String declared, Charset real, boolean marked, Charset sentIn, String words) {
+        assertThatThrownBy(() -> sent(FILE, declared, real, marked, sentIn))
+                .isInstanceOf(MalformedException.class)
+                .hasMessageContaining(words);
+    }
 
-        assertThatThrownBy(() -> Pain001.read(latin, Optional.of(StandardCharsets.UTF_8), _ -> {}))
-                .hasMessageContaining("not text in the charset");
+    @Test
+    void plainAsciiIsInNoDoubt() {
+        String ascii = FILE.replaceAll("[^\\p{ASCII}]", "u");
+
+        assertThat(sent(ascii, "ISO-8859-1", StandardCharsets.UTF_8, false, StandardCharsets.UTF_8)
+                        .transfers())
+                .isEqualTo(read(ascii).transfers());
+    }
+
+    private static PaymentInitiation sent(String file, String declared, Charset real, boolean marked, Charset sentIn) {
+        String xml = (marked ? "\ufeff" : "") + "<?xml version='1.0' encoding='%s'?>".formatted(declared) + file;
+        return Pain001.read(new ByteArrayInputStream(xml.getBytes(real)), Optional.of(sentIn), _ -> {});
     }
 
     @Test

@@ -147,7 +147,8 @@ public record PaymentFileRoutes(
             var _ = HttpField.getValueParameters(call.context().header("Content-Type"), parameters);
             return Optional.ofNullable(parameters.get("charset")).map(Charset::forName);
         } catch (IllegalArgumentException _) {
-            throw Problem.BAD_REQUEST.because("the charset in Content-Type is unknown. Send the file as UTF-8");
+            // A name such as 'binary' contradicts nothing.
+            return Optional.empty();
         }
     }
 
