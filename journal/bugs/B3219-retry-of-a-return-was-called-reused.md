@@ -22,7 +22,7 @@ Taking any mismatch for a retry would break P51.
 
 ## Cost
 
-A mismatch on a request with a return costs a statement of one block for each account. A key of release 0.5 whose return was refused, or came with other operations than transfers, is still called reused if the evidence differs. It pays nothing. A request that only leaves out an operation on other accounts gets the key's outcome.
+A mismatch on a request with a return costs a statement of one block for each account. A key of release 0.5 whose return was refused, or came with other operations than transfers, is still called reused if the evidence differs. It pays nothing. Under such a key, a request that only leaves out an operation on other accounts gets the key's outcome ([B3376](B3376-a-shorter-request-was-called-a-retry.md)).
 
 ## Tests
 

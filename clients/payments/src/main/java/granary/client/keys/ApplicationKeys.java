@@ -13,13 +13,24 @@ public record ApplicationKeys(PaymentSecret secret) {
 
     private static final String KIND = "application";
 
+    /** The last 32 bits of the fingerprint of a request with a return, which tell it from those that release 0.5 stored. */
+    private static final int WITHOUT_EVIDENCE = 0x52455455;
+
     public PaymentKey key(String key) {
         return secret.key(KIND, key);
     }
 
     public Fingerprint request(long origin, List<Operation> operations, String reference) {
-        return fingerprint(
+        Fingerprint digest = fingerprint(
                 origin, operations.stream().map(ApplicationKeys::asked).toList(), reference);
+        return operations.stream().anyMatch(Operation.Return.class::isInstance)
+                ? new Fingerprint(digest.high(), (digest.low() << Integer.SIZE) | WITHOUT_EVIDENCE)
+                : digest;
+    }
+
+    /** Whether a stored fingerprint may be one that no later caller can make again. */
+    static boolean mayCoverEvidence(Fingerprint stored) {
+        return (int) stored.low() != WITHOUT_EVIDENCE;
     }
 
     /** Returns the fingerprint that release 0.5 stored, which covers the evidence of each return too. */

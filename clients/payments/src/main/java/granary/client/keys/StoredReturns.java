@@ -46,6 +46,7 @@ record StoredReturns(Entries ledger) {
     boolean wereMadeBy(
             KeyUse use, long origin, List<Operation> operations, String reference, Supplier<Duration> timeLeft) {
         if (use.outcome() != Outcome.SETTLED
+                || !ApplicationKeys.mayCoverEvidence(use.fingerprint())
                 || use.transaction().origin() != origin
                 || operations.stream().noneMatch(Operation.Return.class::isInstance)) {
             return false;

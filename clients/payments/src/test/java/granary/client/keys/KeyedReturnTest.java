@@ -75,6 +75,15 @@ class KeyedReturnTest {
         assertRetriesGet(first);
     }
 
+    /** B3376. The transfer is between other accounts, so the return's own entries are the same. */
+    @Test
+    void aRequestThatLeavesOutAnOperationIsAnother() {
+        KeyUse first = submit(List.of(back(40, 1), new Operation.Transfer(2, 3, 5)), "short");
+        entries.addAll(List.of(entryOf(first, 0, -40), entryOf(first, 1, 40)));
+
+        assertThatThrownBy(() -> submit(back(40, 2), "short")).isInstanceOf(KeyedPayer.KeyReusedException.class);
+    }
+
     private void assertRetriesGet(KeyUse first) {
         assertThat(submit(back(40, 2), "short")).isEqualTo(first);
         assertThatThrownBy(() -> submit(back(41, 2), "short")).isInstanceOf(KeyedPayer.KeyReusedException.class);
@@ -83,12 +92,15 @@ class KeyedReturnTest {
     }
 
     private KeyUse submit(Operation operation, String reference) {
+        return submit(List.of(operation), reference);
+    }
+
+    private KeyUse submit(List<Operation> operations, String reference) {
         var stored = new StoredReturns((account, timeMillis, _) -> entries.stream()
                 .filter(entry -> entry.account() == account && entry.timeMillis() == timeMillis)
                 .toList());
         try (var payer = new KeyedPayer(folder, ledger, stored, CLAIMANT)) {
-            return ((KeyAnswer.Used) payer.submit("a", 0, List.of(operation), reference, List.of(FARMER), TIMEOUT))
-                    .use();
+            return ((KeyAnswer.Used) payer.submit("a", 0, operations, reference, List.of(FARMER), TIMEOUT)).use();
         }
     }
 
