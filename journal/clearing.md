@@ -49,9 +49,10 @@ Ending the holds keeps the same positions from settling twice, but not the same 
 
 None of the losers was built.
 
-A note has the draft's first id, its deadline, its ticket's name and the hold that pays most. A drafter takes the day's next key only after it has judged every earlier note, and the ledger gives each key to one drafter.
+A note has the draft's first id, its deadline, its ticket's name, and the hold that pays most with its house. A drafter takes the day's next key only after it has judged every earlier note, and the ledger gives each key to one drafter.
 While a noted hold is active, its draft has not settled. That draft is harmless if its ticket is used, its deadline has passed, or the new draft ends the same hold.
 Once the hold has ended, its account's statement shows whether that draft ended it, and the draft can no longer settle if it did not. So of any two noted drafts of a day, at most one settles.
+An entry counts only if that house signed it ([B3372](bugs/B3372-a-debtor-faked-a-cleared-day.md)), and no stranger renews a draft ([B3373](bugs/B3373-a-renewed-day-was-cleared-twice.md)).
 
 A draft with a reference is noted under its positions too, so that a later run which forgets the reference is refused. It is not judged by them, since two days may have equal positions.
 

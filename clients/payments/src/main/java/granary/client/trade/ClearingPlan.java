@@ -2,6 +2,7 @@ package granary.client.trade;
 
 import granary.client.trade.TradeException.Reason;
 import granary.protocol.register.Hold;
+import granary.protocol.transaction.HoldId;
 import granary.protocol.transaction.NetPosition;
 import granary.protocol.transaction.Operation;
 import granary.protocol.transaction.TransactionBody;
@@ -10,13 +11,16 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Adds up what each account gets and owes, and pairs the debts with the holds that cover them. */
 public final class ClearingPlan {
@@ -32,10 +36,11 @@ public final class ClearingPlan {
     /** A hold of one of the day's accounts that names the house, and that the clearing leaves as it is. */
     public record UnusedHold(long house, Hold hold, Cause cause) {}
 
-    /** Why a hold is not used. Only the first two keep it from counting as cover. */
+    /** Why a hold is not used. Only the first three keep it from counting as cover. */
     public enum Cause {
         NOT_GOVERNED,
         EXPIRES_TOO_SOON,
+        TOO_MANY,
         LATER_DAY,
         NO_POSITION_LEFT
     }
@@ -48,18 +53,26 @@ public final class ClearingPlan {
      *
      * @param cover the holds that count, in the order in which they pay
      * @param firstMillis the earliest expiry among its holds for the house, whether or not that one counts
+     * @param required the holds that the clearing must end, which pay first
      */
-    private record Part(long house, long account, BigInteger net, List<Hold> cover, long firstMillis) {
+    private record Part(
+            long house, long account, BigInteger net, List<Hold> cover, long firstMillis, Set<HoldId> required) {
         long setAside() {
             return cover.stream().mapToLong(Hold::remaining).sum();
         }
 
         boolean isForTheDay(Hold hold, long usualMillis) {
-            return endOf(hold) - Math.min(firstMillis, usualMillis) <= SAME_DAY_MILLIS;
+            return required.contains(hold.id()) || endOf(hold) - Math.min(firstMillis, usualMillis) <= SAME_DAY_MILLIS;
         }
 
         Part paying(Comparator<Hold> order) {
-            return new Part(house, account, net, cover.stream().sorted(order).toList(), firstMillis);
+            Comparator<Hold> requiredFirst = Comparator.comparing(hold -> !required.contains(hold.id()));
+            return with(
+                    cover.stream().sorted(requiredFirst.thenComparing(order)).toList());
+        }
+
+        Part with(List<Hold> holds) {
+            return new Part(house, account, net, holds, firstMillis, required);
         }
 
         Part soonestFirst(long usualMillis) {
@@ -67,23 +80,26 @@ public final class ClearingPlan {
                     .thenComparing(LARGEST_FIRST));
         }
 
-        /** A credit takes one position, and a debt one for each hold that it takes from. */
+        /** A credit takes one position, and a debt one for each hold that it takes from. So does any other hold that must end. */
         List<NetPosition> positions(long usualMillis) {
             if (net.bitLength() >= Long.SIZE) {
                 throw Reason.BAD_AMOUNT.because("account %d would get more than the largest amount".formatted(account));
             }
             long left = net.longValueExact();
+            var positions = new ArrayList<NetPosition>();
             if (left > 0) {
-                return List.of(new NetPosition(
+                positions.add(new NetPosition(
                         account,
                         left,
                         cover.stream()
                                 .findFirst()
                                 .filter(hold -> isForTheDay(hold, usualMillis))
                                 .map(Hold::id)));
+                left = 0;
             }
-            var positions = new ArrayList<NetPosition>();
-            while (left < 0) {
+            while (left < 0
+                    || (positions.size() < cover.size()
+                            && required.contains(cover.get(positions.size()).id()))) {
                 Hold hold = cover.get(positions.size());
                 long amount = Math.max(left, -hold.remaining());
                 positions.add(new NetPosition(account, amount, Optional.of(hold.id())));
@@ -94,6 +110,7 @@ public final class ClearingPlan {
     }
 
     private final Map<Long, SortedMap<Long, BigInteger>> netByHouse = new LinkedHashMap<>();
+    private final Set<HoldId> required = new HashSet<>();
 
     /** Counts what one account owes another, in the house's asset. */
     public void add(long house, Operation.Transfer owed) {
@@ -104,6 +121,11 @@ public final class ClearingPlan {
     /** Counts the positions of a clearing that has been drafted. */
     public void add(Operation.Clear clear) {
         clear.positions().forEach(each -> add(clear.house(), each.account(), BigInteger.valueOf(each.amount())));
+    }
+
+    /** Has the clearing end those of these holds that count as cover, so that it excludes any other that ends one of them. */
+    public void mustEnd(Set<HoldId> holds) {
+        required.addAll(holds);
     }
 
     public List<Long> houses() {
@@ -124,12 +146,7 @@ public final class ClearingPlan {
     public Paired pair(List<Hold> holds, long untilMillis) {
         var unused = new ArrayList<UnusedHold>();
         List<Part> unsorted = parts(holds, untilMillis, unused);
-        List<Shortfall> shortfalls = unsorted.stream()
-                .filter(part ->
-                        part.net().add(BigInteger.valueOf(part.setAside())).signum() < 0)
-                .map(part ->
-                        new Shortfall(part.house(), part.account(), part.net().negate(), part.setAside()))
-                .toList();
+        List<Shortfall> shortfalls = shortfallsOf(unsorted);
         if (!shortfalls.isEmpty()) {
             return new Paired(List.of(), shortfalls, unused);
         }
@@ -137,6 +154,9 @@ public final class ClearingPlan {
         var parts = new ArrayList<>(unsorted);
         parts.replaceAll(part -> part.soonestFirst(usualMillis));
         int room = makeRoom(parts, usualMillis);
+        if (room < 0) {
+            return new Paired(List.of(), shortfallsOf(cutToFit(parts, usualMillis, unused)), unused);
+        }
 
         var byHouse = new LinkedHashMap<Long, List<NetPosition>>();
         parts.forEach(part ->
@@ -193,9 +213,18 @@ public final class ClearingPlan {
                     uncounted.add(new UnusedHold(house, hold, Cause.NOT_GOVERNED));
                 }
             }
-            parts.add(new Part(house, account, net, cover, firstMillis));
+            parts.add(new Part(house, account, net, cover, firstMillis, required));
         }));
         return parts;
+    }
+
+    private static List<Shortfall> shortfallsOf(List<Part> parts) {
+        return parts.stream()
+                .filter(part ->
+                        part.net().add(BigInteger.valueOf(part.setAside())).signum() < 0)
+                .map(part ->
+                        new Shortfall(part.house(), part.account(), part.net().negate(), part.setAside()))
+                .toList();
     }
 
     /** The median of the debtors' first expiries, so that no one debtor decides which of the others' holds are for this day. */
@@ -211,7 +240,7 @@ public final class ClearingPlan {
     }
 
     /**
-     * Returns how many positions are left. While there are too few, the debtors with the most pay from their largest holds of any day,
+     * Returns how many positions are left, or lack if negative. While there are too few, the debtors with the most pay from their largest holds of any day,
      * so that no account can crowd the others out with small ones.
      */
     private static int makeRoom(List<Part> parts, long usualMillis) {
@@ -233,16 +262,37 @@ public final class ClearingPlan {
                 needed -= saved;
             }
         }
-        if (needed > NetPosition.MAX_IN_TRANSACTION) {
-            Part most = Collections.max(parts, bySize);
-            throw Reason.TOO_LARGE.because(
-                    "that takes %d positions, one for each creditor and each debtor's hold, and a transaction has at most 1,000. Account %d takes the most, with %d"
-                            .formatted(
-                                    needed,
-                                    most.account(),
-                                    most.positions(usualMillis).size()));
-        }
         return NetPosition.MAX_IN_TRANSACTION - needed;
+    }
+
+    /**
+     * Gives every account the same share of the positions, as large as fits. A debtor that needs more counts only its largest holds, and so is short.
+     * One position of its share stays free for the hold that makes up the rest.
+     */
+    private static List<Part> cutToFit(List<Part> parts, long usualMillis, List<UnusedHold> uncounted) {
+        int[] sizes = parts.stream()
+                .mapToInt(part -> part.positions(usualMillis).size())
+                .toArray();
+        int share = (int) IntStream.rangeClosed(1, NetPosition.MAX_IN_TRANSACTION)
+                .takeWhile(most ->
+                        IntStream.of(sizes).map(size -> Math.min(size, most)).sum() <= NetPosition.MAX_IN_TRANSACTION)
+                .count();
+        var cut = new ArrayList<Part>();
+        for (int i = 0; share > 0 && i < sizes.length; i++) {
+            if (sizes[i] > share) {
+                Part part = parts.get(i).paying(LARGEST_FIRST);
+                cut.add(part.with(part.cover().subList(0, share - 1)));
+                part.cover().stream()
+                        .skip(share - 1L)
+                        .forEach(hold -> uncounted.add(new UnusedHold(part.house(), hold, Cause.TOO_MANY)));
+            }
+        }
+        if (shortfallsOf(cut).isEmpty()) {
+            throw Reason.TOO_LARGE.because(
+                    "that takes %d positions, one for each creditor and each debtor's hold, and a transaction has at most 1,000"
+                            .formatted(IntStream.of(sizes).sum()));
+        }
+        return cut;
     }
 
     private static long endOf(Hold hold) {

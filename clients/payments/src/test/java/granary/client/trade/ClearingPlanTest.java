@@ -102,6 +102,23 @@ class ClearingPlanTest {
         assertThat(unused()).hasSize(502).containsOnly(tuple(1L, Cause.NO_POSITION_LEFT));
     }
 
+    /** B3375. */
+    @Test
+    void aDebtorWhoseHoldsDoNotFitIsShortByWhatOneMoreHoldMends() {
+        plan.add(HOUSE, new Transfer(1, 2, 1500));
+        plan.add(HOUSE, new Transfer(3, 2, 2));
+        LongStream.range(0, 1500).forEach(_ -> place(cover(1, 1)));
+        List.of(cover(3, 1), cover(3, 1)).forEach(this::place);
+
+        assertThat(plan.pair(holds, UNTIL_MILLIS).shortfalls())
+                .containsExactly(new ClearingPlan.Shortfall(HOUSE, 1, BigInteger.valueOf(1500), 996));
+        assertThat(unused()).hasSize(504);
+
+        plan.add(HOUSE, new Transfer(4, 1, 504));
+        place(cover(4, 504));
+        assertThat(positions()).hasSize(1000);
+    }
+
     @Test
     void needlessHoldsCrowdOutNoPosition() {
         plan.add(HOUSE, new Transfer(1, 2, 999));

@@ -10,6 +10,7 @@ import granary.cli.terminal.CommandDeadline;
 import granary.cli.terminal.ControlTotals;
 import granary.cli.terminal.ExitCode;
 import granary.cli.terminal.TimeoutOption;
+import granary.cli.terminal.UserFiles;
 import granary.client.AccountFinder;
 import granary.client.trade.BodySeries;
 import granary.client.trade.ClearingPlan;
@@ -93,6 +94,7 @@ public final class ClearingCommand extends BaseCommand {
             if (Files.exists(out)) {
                 throw new SetupException(out + " exists already. Name another file, or remove it");
             }
+            UserFiles.requireWritable(out);
             try (LedgerAccess ledger = LedgerAccess.open(common.dir());
                     var session = new ClientSession(ledger, ledger.defaultMember())) {
                 // The first reading of a long key log is not bounded by the timeout, and so comes before it.
@@ -110,6 +112,8 @@ public final class ClearingCommand extends BaseCommand {
                 if (cleared.isPresent()) {
                     return decline(cleared.get());
                 }
+                plan.mustEnd(day.contestedHolds(
+                        proofBundle.proofOf(new RecordKey.OfBook(0)).seal().timeMillis()));
                 ClearingPlan.Paired paired = pair(plan, closesMillis, session, deadline);
                 var findings = new ClearingFindings(
                         plan, paired, accountsOf(plan, session, deadline), proofBundle, closesMillis);

@@ -21,9 +21,11 @@ import granary.protocol.register.RecordKey;
 import granary.protocol.register.RecordProof;
 import granary.protocol.register.TicketUse;
 import granary.protocol.state.Entry;
+import granary.protocol.transaction.HoldId;
 import granary.protocol.transaction.Operation;
 import granary.runtime.SetupException;
 import java.math.BigInteger;
+import java.text.Normalizer;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -33,6 +35,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /**
  * Keeps a day from settling twice. A draft is signed long before it runs, so it cannot claim a payment key itself. Instead every draft is noted
@@ -61,13 +64,13 @@ final class ClearingDay {
             CommonOptions common) {
         this.session = session;
         this.deadline = deadline;
-        this.reference = reference;
+        this.reference = normalised(reference);
         keys = session.paymentKeys(KeyLog.RUNS, deadline.remaining(), common::progress);
         var nets = new TreeMap<Long, BigInteger>();
         for (long house : plan.houses()) {
             nets.putAll(plan.netsOf(house));
-            if (!reference.isEmpty()) {
-                addName(out -> out.u8(0).i64(house).text(reference), true);
+            if (!this.reference.isEmpty()) {
+                addName(out -> out.u8(0).i64(house).text(this.reference), true);
             }
         }
         nets.values().removeIf(net -> net.signum() == 0);
@@ -77,21 +80,32 @@ final class ClearingDay {
                         out.u8(1);
                         nets.forEach((account, net) -> out.i64(account).text(net.toString()));
                     },
-                    reference.isEmpty());
+                    this.reference.isEmpty());
         }
     }
 
-    /** Does as {@link #admit}, for any draft. One that has no clearing needs no note. */
-    static Optional<Entry> admit(Draft draft, ClientSession session, CommandDeadline deadline, CommonOptions common) {
-        var plan = new ClearingPlan();
-        for (Operation operation : draft.body().operations()) {
-            if (operation instanceof Operation.Clear clear) {
-                plan.add(clear);
-            }
+    /**
+     * Does as {@link #admit}, for the renewal of any draft. One that has no clearing needs no note. A note in another member's log would be hidden from
+     * whoever drafted the day, so only that member or the houses' own renews a draft that {@code clearing draft} could have written.
+     */
+    static Optional<Entry> admitRenewal(
+            Draft old, Draft renewed, ClientSession session, CommandDeadline deadline, CommonOptions common) {
+        List<Operation.Clear> clears = DraftedClearing.clearsIn(renewed).toList();
+        if (clears.isEmpty()) {
+            return Optional.empty();
         }
-        return plan.houses().isEmpty()
-                ? Optional.empty()
-                : new ClearingDay(plan, draft.body().reference(), session, deadline, common).admit(draft);
+        var plan = new ClearingPlan();
+        clears.forEach(plan::add);
+        var day = new ClearingDay(plan, renewed.body().reference(), session, deadline, common);
+        int member = day.keys.claimant().member();
+        boolean hasTheHouses = plan.houses().stream()
+                .allMatch(house -> renewed.proofBundle().account(house).member() == member);
+        if (clears.size() == renewed.body().operations().size() && !hasTheHouses && !day.hasNoted(old)) {
+            throw new SetupException(
+                    "it moved nothing, but it is a clearing that member %d did not draft, and renewed here its day could settle twice. Have the exchange renew it, or run 'granary clearing draft' again"
+                            .formatted(member));
+        }
+        return day.admit(renewed);
     }
 
     /** Says that no draft was written, since the day was cleared by the transaction that made this entry. */
@@ -117,15 +131,15 @@ final class ClearingDay {
 
     /** Returns an entry of the clearing that settled this day, if one has. */
     Optional<Entry> settlement() {
-        KeyView view = keys.viewNow(deadline::remaining);
-        return settlementAmong(
-                names.stream()
-                        .filter(Name::binds)
-                        .flatMap(name ->
-                                notedUnder(name, view).stream().flatMap(use -> DraftedClearing.in(use).stream()))
-                        .distinct()
-                        .toList(),
-                _ -> true);
+        return settlementAmong(draftsUnder(Name::binds), _ -> true);
+    }
+
+    /** Returns the noted hold of each earlier draft that may still run. A new draft that ends them too need not wait for those drafts. */
+    Set<HoldId> contestedHolds(long nowMillis) {
+        return draftsUnder(Name::binds).stream()
+                .filter(draft -> nowMillis <= draft.closesMillis() && !hasUsedItsTicket(draft))
+                .map(DraftedClearing::hold)
+                .collect(Collectors.toSet());
     }
 
     /** Notes the draft, unless the day has settled, and then returns an entry of that clearing. Throws if an earlier draft could settle as well. */
@@ -166,10 +180,7 @@ final class ClearingDay {
         for (DraftedClearing draft : drafts) {
             // The ticket is read first. If it was used and the hold is active afterwards, the draft was refused or
             // called off.
-            boolean isOver = !mayStayOpen.test(draft)
-                    && draft.ticket()
-                            .flatMap(name -> read(new RecordKey.OfTicket(name)).record(TicketUse.class))
-                            .isPresent();
+            boolean isOver = !mayStayOpen.test(draft) && hasUsedItsTicket(draft);
             RecordProof proof = read(new RecordKey.OfHold(draft.hold()));
             Optional<Hold> hold = proof.record(Hold.class);
             long nowMillis = proof.seal().timeMillis();
@@ -180,19 +191,21 @@ final class ClearingDay {
                 }
             } else if (!isOver && nowMillis <= draft.closesMillis() && !mayStayOpen.test(draft)) {
                 throw new SetupException(
-                        "an earlier draft of this day, with the id %s, can still settle until %s, and with this one both might. %s"
+                        "an earlier draft of this day, with the id %s, can still settle until %s, and with this one both might. Wait until then, or first %s"
                                 .formatted(
                                         draft.id(),
                                         Instant.ofEpochMilli(draft.closesMillis()),
-                                        draft.ticket().isPresent()
-                                                ? "First call it off with 'granary trade cancel', or wait until then"
-                                                : "Wait until then"));
+                                        (draft.ticket().isPresent()
+                                                        ? "call it off with 'granary trade cancel', or "
+                                                        : "")
+                                                + "take its cover away with 'granary hold release " + draft.hold()
+                                                + "'"));
             }
         }
         return Optional.empty();
     }
 
-    /** The register forgets an ended hold, but the account's statement shows for ever what ended it. The reference also finds a draft that another member renewed. */
+    /** The register forgets an ended hold, but the account's statement shows for ever what ended it. The reference also finds a draft that release 0.5 renewed. */
     private Optional<Entry> entryOf(DraftedClearing draft, Optional<Hold> ended, long nowMillis) {
         long opensMillis = draft.id().opensMillis(session.epoch().timing());
         long fromMillis = ended.map(Hold::endedMillis).orElse(Math.min(opensMillis, nowMillis));
@@ -202,15 +215,39 @@ final class ClearingDay {
                 .orElseThrow()
                 .entries()
                 .stream()
-                .filter(entry -> entry.kind() == Entry.Kind.CLEARING)
-                .filter(entry -> draft.mayRunAs(entry.transaction().id())
-                        || (ended.isPresent()
-                                && isOfThisDay(entry, ended.get().terms().to())))
+                .filter(draft::isSignedByItsHouse)
+                .filter(entry -> draft.mayRunAs(entry.transaction().id()) || hasTheReference(entry))
                 .findFirst();
     }
 
-    private boolean isOfThisDay(Entry entry, long house) {
-        return !reference.isEmpty() && entry.reference().equals(reference) && entry.counterparty() == house;
+    private boolean hasTheReference(Entry entry) {
+        return !reference.isEmpty() && normalised(entry.reference()).equals(reference);
+    }
+
+    /** References that differ only in their spaces, or in how their letters are composed, name one day. */
+    private static String normalised(String reference) {
+        return Normalizer.normalize(reference, Normalizer.Form.NFKC).strip().replaceAll(" +", " ");
+    }
+
+    private boolean hasUsedItsTicket(DraftedClearing draft) {
+        return draft.ticket()
+                .flatMap(name -> read(new RecordKey.OfTicket(name)).record(TicketUse.class))
+                .isPresent();
+    }
+
+    private boolean hasNoted(Draft draft) {
+        return DraftedClearing.of(draft)
+                .filter(draftsUnder(_ -> true)::contains)
+                .isPresent();
+    }
+
+    private List<DraftedClearing> draftsUnder(Predicate<Name> chosen) {
+        KeyView view = keys.viewNow(deadline::remaining);
+        return names.stream()
+                .filter(chosen)
+                .flatMap(name -> notedUnder(name, view).stream().flatMap(use -> DraftedClearing.in(use).stream()))
+                .distinct()
+                .toList();
     }
 
     private RecordProof read(RecordKey key) {

@@ -168,6 +168,7 @@ final class ClearingFindings {
             case EXPIRES_TOO_SOON ->
                 "it expires at %s, before this draft's deadline of %s. It counts with an earlier --until"
                         .formatted(expires, Instant.ofEpochMilli(closesMillis));
+            case TOO_MANY -> "a transaction has no room for so many holds. One larger hold counts in their place";
             case LATER_DAY ->
                 "it is for a later day: it "
                         + (terms.expiresMillis() == Operation.PlaceHold.NEVER

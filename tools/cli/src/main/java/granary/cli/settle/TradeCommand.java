@@ -297,7 +297,8 @@ public final class TradeCommand extends BaseCommand {
                 if (old.hasDeadline() && !renewed.hasDeadline()) {
                     renewed = renewed.until(renewed.opensMillis() + old.closesMillis() - old.opensMillis());
                 }
-                Optional<Entry> cleared = ClearingDay.admit(renewed, session, deadline, common);
+                UserFiles.requireWritable(file);
+                Optional<Entry> cleared = ClearingDay.admitRenewal(old, renewed, session, deadline, common);
                 if (cleared.isPresent()) {
                     ClearingDay.reportCleared(cleared.get(), common);
                     return Ending.tooLateAfter(cleared.get());

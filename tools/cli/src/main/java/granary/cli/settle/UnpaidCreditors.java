@@ -58,6 +58,8 @@ final class UnpaidCreditors {
             for (Entry entry : statement.entries()) {
                 if (entry.kind() == Entry.Kind.CLEARING
                         && entry.transaction().equals(settled.key())
+                        && operations.get(entry.step()) instanceof Operation.Clear clear
+                        && clear.house() == house
                         && entry.counterparty() != house) {
                     String amount = Amounts.format(entry.amount(), statement.scale());
                     items.addObject()
