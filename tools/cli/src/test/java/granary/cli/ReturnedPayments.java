@@ -7,6 +7,8 @@ import java.io.IOException;
 import java.io.StringReader;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -77,6 +79,36 @@ abstract class ReturnedPayments {
                 // B3225.
                 .allMatch(line -> line.contains("<EndToEndId>E2E-4711<"))
                 .anyMatch(line -> line.contains("<Ustrd>damp<"));
+    }
+
+    /** B3225. */
+    @Test
+    void aReturnHasTheIdOfAPaymentFromBeforeThePeriod() throws IOException {
+        var sequences = new ArrayList<Long>();
+        for (String id : List.of("E2E-1", "E2E-2")) {
+            granary.run("transfer --from 2818 --to 2819 --amount 10 --reference %s", id)
+                    .done();
+            sequences.add(lastSequence(2819));
+        }
+        Instant after = Instant.parse(granary.run("statement 2819")
+                        .done()
+                        .findValuesAsString("time")
+                        .getLast())
+                .plusMillis(1);
+        sequences.forEach(sequence ->
+                granary.run("return --from 2819 --sequence %d", sequence).done());
+
+        granary.run("statement 2818 --from %s --out ~/later.xml", after).done();
+        try (GatewayCaller gateway = GatewayCaller.of(dir)) {
+            String ofPayee = gateway.get("/v1/accounts/2819/statement?format=camt.053&from=" + after)
+                    .text();
+            for (String xml : List.of(Files.readString(dir.resolve("later.xml")), ofPayee)) {
+                assertThat(xml.lines().filter(line -> line.startsWith("<Ntry>")))
+                        .satisfiesExactly(
+                                line -> assertThat(line).contains("RRTN", "<EndToEndId>E2E-1<"),
+                                line -> assertThat(line).contains("RRTN", "<EndToEndId>E2E-2<"));
+            }
+        }
     }
 
     @Test

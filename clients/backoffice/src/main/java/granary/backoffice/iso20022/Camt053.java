@@ -11,13 +11,10 @@ import java.io.Writer;
 import java.math.BigDecimal;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeFormatter;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 
 /**
  * Writes a verified statement as an ISO 20022 {@code camt.053} (bank-to-customer statement), version 08. The booked
@@ -35,7 +32,7 @@ public final class Camt053 implements XmlDocument {
     private final String currency;
     private final int scale;
     private final List<Entry> booked;
-    private final Map<PaymentId, String> returnedReferences = new HashMap<>();
+    private final Map<PaymentId, String> returnedReferences;
     private final StatementZone zone;
     private final String heading;
 
@@ -48,7 +45,14 @@ public final class Camt053 implements XmlDocument {
         }
     }
 
-    private Camt053(AccountStatement statement, Epoch epoch, IbanTable ibans, StatementZone zone, long nowMillis) {
+    private Camt053(
+            AccountStatement statement,
+            PaymentHistory history,
+            Epoch epoch,
+            IbanTable ibans,
+            StatementZone zone,
+            long nowMillis)
+            throws InterruptedException {
         this.statement = statement;
         this.ibans = ibans;
         this.zone = zone;
@@ -58,15 +62,8 @@ public final class Camt053 implements XmlDocument {
                 statement.entries().stream().filter(entry -> change(entry) != 0).toList();
         booked.forEach(entry -> withinStandard(decimal(change(entry))));
         booked.stream().mapToLong(Entry::timeMillis).distinct().forEach(zone::timeAt);
-        Set<PaymentId> returned =
-                booked.stream().flatMap(entry -> entry.returned().stream()).collect(Collectors.toSet());
-        for (Entry entry : booked) {
-            PaymentId id = PaymentId.of(entry.transaction(), entry.step());
-            if (returned.contains(id)) {
-                returnedReferences.put(id, entry.reference());
-            }
-        }
         heading = heading(epoch, nowMillis);
+        returnedReferences = history.referencesOfReturned(PaymentHistory.Page.of(statement));
     }
 
     /**
@@ -74,11 +71,17 @@ public final class Camt053 implements XmlDocument {
      * what {@link StatementZone#timeAt} does if a day is in doubt.
      */
     public static XmlDocument of(
-            AccountStatement statement, Epoch epoch, IbanTable ibans, StatementZone zone, long nowMillis) {
+            AccountStatement statement,
+            PaymentHistory history,
+            Epoch epoch,
+            IbanTable ibans,
+            StatementZone zone,
+            long nowMillis)
+            throws InterruptedException {
         // An error can be reported only before the document has begun.
         var _ = ibans.ibanOf(statement.account().number());
         statement.entries().forEach(entry -> ibans.ibanOf(entry.counterparty()));
-        return new Camt053(statement, epoch, ibans, zone, nowMillis);
+        return new Camt053(statement, history, epoch, ibans, zone, nowMillis);
     }
 
     /** Each entry is one line, since indentation would be over half of the file. */
@@ -189,10 +192,7 @@ public final class Camt053 implements XmlDocument {
                 + "</Ntry>\n";
     }
 
-    /**
-     * A return has its payment's id, by which accounting programs match them. If the payment lies before the period, only
-     * the return's own reference can give it.
-     */
+    /** A return has its payment's id, by which accounting programs match them. */
     private PaymentReference referenceOf(Entry entry) {
         return entry.returned()
                 .map(payment -> {
@@ -259,7 +259,7 @@ public final class Camt053 implements XmlDocument {
         return shortest;
     }
 
-    private static long change(Entry entry) {
+    static long change(Entry entry) {
         return entry.amount() + entry.heldAmount();
     }
 

@@ -2,6 +2,7 @@ package granary.gateway.api;
 
 import granary.backoffice.iso20022.Camt053;
 import granary.backoffice.iso20022.IbanTable;
+import granary.backoffice.iso20022.PaymentHistory;
 import granary.backoffice.iso20022.StatementZone;
 import granary.backoffice.iso20022.XmlDocument;
 import granary.client.FeedPosition;
@@ -120,12 +121,17 @@ public record HistoryRoutes(GatewayServices services, AssetScaleCache scales, Su
             throw Problem.BAD_REQUEST.because("'from' must not lie in the future");
         }
         call.query(PERIOD_END).ifPresent(time -> boundMillis(PERIOD_END, time));
-        AccountStatement statement = statement(call, number, fromMillis, toMillis);
+        AccountStatement statement = statement(call, number, fromMillis, toMillis, call.queryNumber("limit"));
         boolean hasNext = statement.fromMillis() > fromMillis;
         if (format.equals("camt.053")) {
             Optional<String> end = call.query(PERIOD_END).or(() -> call.query("to"));
             StatementZone zone = StatementZone.of(call.query("from"), end);
-            XmlDocument page = Camt053.of(statement, services.epoch(), ibans.get(), zone, System.currentTimeMillis());
+            Optional<Long> limit = Optional.of((long) PaymentHistory.PAGE_ENTRIES);
+            var history = new PaymentHistory(
+                    services.genesis().timing(),
+                    (from, to) -> PaymentHistory.Page.of(statement(call, number, from, to, limit)));
+            XmlDocument page =
+                    Camt053.of(statement, history, services.epoch(), ibans.get(), zone, System.currentTimeMillis());
             if (hasNext) {
                 call.linkToNext(
                         zone instanceof StatementZone.Known known
@@ -159,9 +165,8 @@ public record HistoryRoutes(GatewayServices services, AssetScaleCache scales, Su
         }
     }
 
-    private AccountStatement statement(ApiCall call, long number, long fromMillis, long toMillis)
+    private AccountStatement statement(ApiCall call, long number, long fromMillis, long toMillis, Optional<Long> limit)
             throws InterruptedException {
-        Optional<Long> limit = call.queryNumber("limit");
         if (limit.isPresent() && (limit.get() < 1 || limit.get() > MAX_STATEMENT_ENTRIES)) {
             throw Problem.BAD_REQUEST.because("'limit' must be 1 to " + MAX_STATEMENT_ENTRIES);
         }

@@ -2,6 +2,7 @@ package granary.cli.prove;
 
 import granary.backoffice.iso20022.Camt053;
 import granary.backoffice.iso20022.IbanTable;
+import granary.backoffice.iso20022.PaymentHistory;
 import granary.backoffice.iso20022.StatementZone;
 import granary.cli.folder.ClientSession;
 import granary.cli.folder.LedgerAccess;
@@ -11,6 +12,8 @@ import granary.cli.terminal.TextTable;
 import granary.cli.terminal.TimeArgument;
 import granary.cli.terminal.TimeoutOption;
 import granary.cli.terminal.UserFiles;
+import granary.client.answer.StatementAnswer;
+import granary.client.answer.StatementSize;
 import granary.client.file.StatementFile;
 import granary.client.trade.Amounts;
 import granary.client.trade.SafeText;
@@ -73,7 +76,7 @@ public final class StatementCommand extends BaseCommand implements Callable<Inte
     TimeoutOption timeout;
 
     @Override
-    public Integer call() throws IOException {
+    public Integer call() throws IOException, InterruptedException {
         if (csv && (common.json() || out != null)) {
             throw new SetupException("--csv goes with neither --json nor --out");
         }
@@ -85,7 +88,7 @@ public final class StatementCommand extends BaseCommand implements Callable<Inte
             var file = new StatementFile(fetch(ledger, session));
             Epoch known = session.client().epoch();
             if (out != null) {
-                write(out, file, known);
+                write(out, file, known, history(ledger, session));
             } else if (csv || common.json()) {
                 common.printVerbatim(textOf(file, known, csv));
             } else {
@@ -130,13 +133,27 @@ public final class StatementCommand extends BaseCommand implements Callable<Inte
         return statement;
     }
 
-    private void write(Path path, StatementFile file, Epoch known) {
+    /** Each page has the whole timeout, since a long statement can return many earlier payments. */
+    private PaymentHistory history(LedgerAccess ledger, ClientSession session) {
+        var size = new StatementSize(PaymentHistory.PAGE_ENTRIES, Integer.MAX_VALUE);
+        return new PaymentHistory(ledger.genesis().timing(), (fromMillis, toMillis) -> {
+            Optional<StatementAnswer> answer = session.read(
+                    timeout.duration(), (client, left) -> client.statement(account, fromMillis, toMillis, size, left));
+            if (answer.orElse(null) instanceof StatementAnswer.Proven(AccountStatement page)) {
+                return PaymentHistory.Page.of(page);
+            }
+            throw new TradeException(TradeException.Reason.UNANSWERED, EntryRows.unserved(ledger));
+        });
+    }
+
+    private void write(Path path, StatementFile file, Epoch known, PaymentHistory history) throws InterruptedException {
         boolean camt = hasSuffix(path, ".xml");
         if (camt) {
             IbanTable ibans = IbanTable.read(common.dir().resolve(IbanTable.FILE));
             StatementZone zone = StatementZone.of(Optional.ofNullable(from), Optional.ofNullable(to));
             UserFiles.writeOrFail(
-                    path, Camt053.of(file.statement(), known, ibans, zone, System.currentTimeMillis())::writeTo);
+                    path,
+                    Camt053.of(file.statement(), history, known, ibans, zone, System.currentTimeMillis())::writeTo);
         } else {
             UserFiles.writeOrFail(path, textOf(file, known, hasSuffix(path, ".csv")));
         }
