@@ -29,7 +29,7 @@ It changes results, so it needs version 4. A settled clearing no longer proves t
 Two ways to stop a clearing remain, and neither is open to another member's debtor as such:
 
 - An issuer can freeze a debtor or a house, as P103 promises, or issue so much to the house that it overflows. That holds also if the issuer trades.
-- Customers of the house's own member can use up the half of its places for tickets that is theirs, with 13 accounts at the standard limits. A draft without `--until` needs no place.
+- Customers of the house's own member can use up the half of its places for tickets that is theirs, with 13 accounts at the standard limits. A draft without `--until` needs no place. That is [B3321](B3321-full-tickets-stop-a-clearing.md).
 
 ## Tests
 
