@@ -30,3 +30,4 @@ A spare hold for today that expires over six hours later than the others stays u
 ## Tests
 
 `ClearingPlanTest.holdsForLaterDaysStay`, `aDebtTakesTheNextDaysHoldOnlyIfItMust` and `smallHoldsThatExpireFirstStopNobody`, and `ClearingDaysIT.everybodyIsToldWhatMovedAndUnderWhichId`.
+With every hold counted as the day's, as before the fix, the first two failed at their assertions on the positions. With the change to the largest holds taken out, the third failed, since its plan took 1,501 positions.

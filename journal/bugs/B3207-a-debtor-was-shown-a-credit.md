@@ -23,4 +23,4 @@ The text of `feed` has one more column. JSON, CSV, SQL and `camt.053` are unchan
 ## Tests
 
 `ClearingDaysIT.everybodyIsToldWhatMovedAndUnderWhichId`, and "shows a debtor what it paid in a clearing, in every view" in the console's tests.
-Without the fixes the first fails before it reaches the views, and the second was not run.
+With only the commands' `sizeOf` put back to the entry's `amount`, the first failed at its assertion on the statement's rows. With only the console's put back, the second failed where it looks for −3,125 on the member's page.

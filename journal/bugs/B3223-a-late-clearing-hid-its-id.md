@@ -22,4 +22,4 @@ None.
 
 ## Tests
 
-`ClearingDaysIT.everybodyIsToldWhatMovedAndUnderWhichId`. Without the fixes it fails before it reaches the id.
+`ClearingDaysIT.everybodyIsToldWhatMovedAndUnderWhichId`. With only the line that names the id taken out, it failed at its assertion on that line. No test reads the sentence that `receipt` adds.

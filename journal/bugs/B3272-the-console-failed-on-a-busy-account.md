@@ -22,4 +22,4 @@ None for a period that fits.
 
 ## Tests
 
-"shows the statement of a busy account in parts" in the console's tests. It was not run without the fix.
+"shows the statement of a busy account in parts" in the console's tests. With only the request's limit taken out, it failed where it looks for the first part.
