@@ -74,6 +74,42 @@ class ClearingIT extends GatewayFixture {
     }
 
     @Test
+    void aRefusalNamesTheDebtorThatItsIssuerHasFrozen() throws IOException {
+        var granary = new Terminal(network.dir());
+        gateway.operate(
+                        "{'type': 'define-asset', 'asset': 'CHF@1', 'currency': 'francs', 'scale': 2, 'issuer': 1, 'powers': ['freeze']}")
+                .ok();
+        long house = open("CHF@1", 3);
+        long debtor = open("CHF@1", 4);
+        long creditor = open("CHF@1", 5);
+        gateway.operate(
+                        ("{'type': 'issue', 'to': %1$d, 'amount': '2.00', 'asset': 'CHF@1'}, {'type': 'place-hold', 'from': %1$d,"
+                                        + " 'to': %2$d, 'poster': %2$d, 'releaser': %2$d, 'amount': '2.00', 'asset': 'CHF@1'}")
+                                .formatted(debtor, house))
+                .ok();
+        Files.writeString(
+                network.dir().resolve("francs.csv"),
+                "from,to,amount,asset\n%d,%d,1.00,CHF@1\n".formatted(debtor, creditor));
+        granary.run("clearing draft ~/francs.csv --house %d --out ~/francs.json --until +1h", house)
+                .done();
+        granary.offline("trade sign ~/francs.json --yes").done();
+        granary.run("account freeze %d --as-issuer", debtor).done();
+
+        JsonNode refusal = granary.run("trade submit ~/francs.json --receipt ~/frozen.json")
+                .json(ExitCode.REFUSED);
+
+        assertThat(List.of(
+                        refusal,
+                        granary.offline("verify ~/frozen.json --genesis ~/genesis.json")
+                                .done()))
+                .allSatisfy(shown -> {
+                    assertThat(shown.toString()).contains("frozen-by-issuer");
+                    assertThat(shown.get("step").intValue()).isZero();
+                    assertThat(shown.get("account").longValue()).isEqualTo(debtor);
+                });
+    }
+
+    @Test
     void aDraftNamesEveryAccountThatIsMissingOrHoldsAnotherAsset() throws IOException {
         var granary = new Terminal(network.dir());
         long debtor = issue("EUR@1", 6, 1, "10.00");
