@@ -1,7 +1,9 @@
 package granary.gateway.api;
 
 import granary.client.trade.Draft;
+import granary.client.trade.OperationJson;
 import granary.client.trade.ProofBundle;
+import granary.gateway.access.NotGrantedException;
 import granary.gateway.access.Signatories;
 import granary.gateway.access.TokenGrant;
 import granary.gateway.http.RequestFields;
@@ -23,17 +25,29 @@ record OperationsOrder(JsonNode json, TransactionLabels labels) {
 
     private static final Set<String> SIGNED_BY_ISSUER = Set.of(
             "issue", "redeem", "set-restricted", "set-member-consent", "set-account-consent", "set-issuer-freeze");
+    private static final Set<String> FOR_CERTAIN_ACCOUNTS =
+            Set.of("transfer", "return", "place-hold", "post-hold", "release-hold");
     private static final Set<String> NAMING_NO_ACCOUNT =
             Set.of("member", "threshold", "scale", "crop_year", "sequence");
 
     /** A body that the token may have signed, and for which the gateway has every key. The claim has the token's charges. */
     record Allowed(TransactionBody body, List<Signer> signers, Signatories signatories, Claim claim) {}
 
-    /** A payer that is not the token's is refused before the ledger is read, so that no error tells of it. */
+    /** What a token for certain accounts can never have signed is refused before the ledger is read, so that no error tells of another account. */
     static OperationsOrder read(RequestFields fields, TokenGrant grant) {
         TransactionLabels labels = TransactionLabels.of(fields);
         JsonNode operations = fields.list(OPERATIONS);
-        operations.forEach(operation -> numberIn(operation.path("from")).forEach(grant::requireAccount));
+        for (JsonNode operation : operations) {
+            numberIn(operation.path("from")).forEach(grant::requireAccount);
+            String type = operation.path("type").stringValueOpt().orElse("");
+            if (!grant.coversEveryAccount()
+                    && OperationJson.TYPES.contains(type)
+                    && !FOR_CERTAIN_ACCOUNTS.contains(type)) {
+                throw new NotGrantedException(
+                        "a token for certain accounts may have only transfers, returns and holds signed, and no '%s'"
+                                .formatted(type));
+            }
+        }
         return new OperationsOrder(operations, labels);
     }
 

@@ -32,6 +32,25 @@ import tools.jackson.databind.node.ObjectNode;
  * about either is an error and not a payment.
  */
 public final class OperationJson {
+    /** Every value that an operation's "type" can have. */
+    public static final List<String> TYPES = List.of(
+            "transfer",
+            "return",
+            "define-asset",
+            "issue",
+            "redeem",
+            "open-account",
+            "set-status",
+            "rekey",
+            "place-hold",
+            "post-hold",
+            "release-hold",
+            "clear",
+            "set-restricted",
+            "set-member-consent",
+            "set-account-consent",
+            "set-issuer-freeze");
+
     private final ReferencedRecords referenced;
     private final boolean waits;
 
@@ -130,10 +149,11 @@ public final class OperationJson {
             case "set-issuer-freeze" ->
                 new Operation.SetIssuerFreeze(asset(in), in.account("account"), in.flag("frozen"));
             default ->
-                throw Reason.MALFORMED.because(
-                        SafeText.quoted(type) + " is not a type of operation. Those are transfer, return,"
-                                + " define-asset, issue, redeem, open-account, set-status, rekey, place-hold, post-hold,"
-                                + " release-hold, clear, set-restricted, set-member-consent, set-account-consent and set-issuer-freeze");
+                throw Reason.MALFORMED.because("%s is not a type of operation. Those are %s and %s"
+                        .formatted(
+                                SafeText.quoted(type),
+                                String.join(", ", TYPES.subList(0, TYPES.size() - 1)),
+                                TYPES.getLast()));
         };
     }
 
