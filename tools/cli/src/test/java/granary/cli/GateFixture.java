@@ -86,8 +86,12 @@ abstract class GateFixture extends GatewayFixture {
 
     /** Its day ends that long from now, whenever the test runs. */
     GatewayCaller dailyToken(String limits, Duration dayEndsIn) {
-        int offset = Math.floorMod(43_200 - Instant.now().plus(dayEndsIn).getEpochSecond(), 86_400) - 43_200;
-        return token("--may sign --daily %s --zone=%s".formatted(limits, ZoneOffset.ofTotalSeconds(offset)));
+        return token("--may sign --daily %s --zone=%s".formatted(limits, zoneWhoseDayEndsIn(dayEndsIn)));
+    }
+
+    static ZoneOffset zoneWhoseDayEndsIn(Duration time) {
+        return ZoneOffset.ofTotalSeconds(
+                Math.floorMod(43_200 - Instant.now().plus(time).getEpochSecond(), 86_400) - 43_200);
     }
 
     /** One payment by one way. Each call of {@link #ask} is a retry of it. */

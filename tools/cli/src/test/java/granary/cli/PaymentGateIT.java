@@ -22,6 +22,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** One table of cases, which runs against every way of paying, and the cases that only some ways have. */
@@ -211,6 +212,40 @@ class PaymentGateIT extends GateFixture {
         token("--may sign --unlimited --expires +30d").operate(rekey).ok();
     }
 
+    /** B3381. */
+    @Test
+    void aLimitedTokenUsesWhatItsTransactionMakesAndThatCounts() {
+        String define = "{'type': 'define-asset', 'asset': '%s', 'currency': 'dollars', 'scale': 3, 'issuer': 41}";
+        String opening = "{'type': 'open-account', 'account': %d, 'asset': '%s', 'keys': ['%s']}";
+        String issuing = "{'type': 'issue', 'to': %d, 'asset': '%s', 'amount': '5'}";
+        long first = 45_000_041;
+        long second = first + 45;
+        String launch = "{'operations': [%s, %s, %s]}"
+                .formatted(
+                        define.formatted("NEW@41"),
+                        opening.formatted(first, "NEW@41", keyOf(payer)),
+                        issuing.formatted(first, "NEW@41"));
+        Map<String, JsonNode> funding = Map.of(
+                "draft",
+                draft(
+                        "",
+                        opening.formatted(second, DOLLARS, keyOf(payer)),
+                        issuing.formatted(second, DOLLARS),
+                        move(second, payee, "1.00")));
+        GatewayCaller daily = token("--may issue,open,pay --daily USD@41=6 --zone=" + zoneWhoseDayEndsIn(AT_NOON));
+
+        token("--may issue,open --ceiling NEW@41=4.999")
+                .signed(Way.OPERATIONS.path, launch)
+                .problem("not-granted");
+        token("--may issue,open --expires +30d")
+                .signed(Way.OPERATIONS.path, launch)
+                .ok();
+        daily.signed(Way.DRAFT.path, funding).ok();
+
+        assertThat(gateway.balance(first)).isEqualTo("5.000");
+        assertThat(used(daily)).containsExactly("6.00");
+    }
+
     /** B3209. */
     @Test
     void noBulkBeginsWithAMistake() {
@@ -296,6 +331,26 @@ class PaymentGateIT extends GateFixture {
                     .allSatisfy(reply ->
                             assertThat(reply.json().get("detail").asString()).doesNotContain("USD@40"));
         }
+    }
+
+    /** B3384. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "{'type': 'issue', 'to': %d, 'asset': '%s', 'amount': '1'}",
+                "{'type': 'clear', 'house': %1$d, 'asset': '%2$s', 'positions': [{'account': 0, 'amount': '1'}]}",
+                "{'type': 'set-issuer-freeze', 'account': %d, 'asset': '%s', 'frozen': true}",
+                "{'type': 'open-account', 'account': %3$d, 'asset': '%2$s', 'keys': ['%4$s']},"
+                        + " {'type': 'transfer', 'from': %3$d, 'to': %1$d, 'asset': '%2$s', 'amount': '1'}"
+            })
+    void aRightGuessAtAnotherAccountsAssetIsAnsweredLikeAWrongOne(String guessing) {
+        GatewayCaller own = token("--may pay --accounts " + payer);
+
+        assertThat(Stream.of("USD@40", "UNIT@0")
+                        .map(asset -> guessing.formatted(remitter, asset, payer, keyOf(payer)))
+                        .flatMap(guess ->
+                                Stream.of(own.operate(guess), own.signed(OPERATIONS_BULK, transactions(guess)))))
+                .allSatisfy(reply -> reply.problem("not-granted"));
     }
 
     private String hold(long house) {

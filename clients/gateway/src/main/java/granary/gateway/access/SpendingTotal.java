@@ -1,6 +1,8 @@
 package granary.gateway.access;
 
+import granary.client.trade.Draft;
 import granary.client.trade.ProofBundle;
+import granary.client.trade.ReferencedRecords;
 import granary.protocol.transaction.AssetId;
 import granary.protocol.transaction.HoldId;
 import granary.protocol.transaction.Operation;
@@ -26,11 +28,14 @@ public final class SpendingTotal {
     /**
      * Checks every operation, whoever seems to sign for it. A signature covers the whole body, one key can govern many
      * accounts, and a draft's proofs of who has which keys may be old. So the check relies only on what never changes:
-     * an account's asset, an asset's scale and a hold's terms.
+     * an account's asset, an asset's scale and a hold's terms. The body's word holds for what it creates, since the ledger
+     * refuses all of a body that creates what exists.
      *
      * @return what the body moves, if the token has limits
      */
-    public Map<AssetId, BigDecimal> add(TransactionBody body, ProofBundle proofBundle) {
+    public Map<AssetId, BigDecimal> add(Draft draft) {
+        TransactionBody body = draft.body();
+        ProofBundle proofBundle = draft.proofBundle();
         for (Operation operation : body.operations()) {
             grant.require(OperationRights.neededFor(operation));
             if (operation instanceof Operation.ReleaseHold
@@ -45,23 +50,24 @@ public final class SpendingTotal {
         if (!grant.isLimited()) {
             return Map.of();
         }
+        ReferencedRecords referenced = draft.referencedRecords();
         var moved = new HashMap<AssetId, BigDecimal>();
         ObjLongConsumer<AssetId> moving = (asset, minorUnits) ->
-                moved.merge(asset, BigDecimal.valueOf(minorUnits, proofBundle.scale(asset)), BigDecimal::add);
-        LongFunction<AssetId> assetOf = number -> proofBundle.account(number).asset();
+                moved.merge(asset, BigDecimal.valueOf(minorUnits, referenced.scale(asset)), BigDecimal::add);
+        LongFunction<AssetId> assetOf = number -> referenced.account(number).asset();
         for (Operation operation : body.operations()) {
             switch (operation) {
                 case Operation.Transfer(long from, var _, long amount) -> moving.accept(assetOf.apply(from), amount);
                 case Operation.Return back -> moving.accept(assetOf.apply(back.from()), back.amount());
                 case Operation.PlaceHold terms -> {
-                    requireNotForMember(body, terms, proofBundle);
+                    requireNotForMember(draft, terms);
                     moving.accept(assetOf.apply(terms.from()), terms.amount());
                 }
                 case Operation.PostHold(HoldId hold, long amount) ->
-                    moving.accept(assetOf.apply(proofBundle.hold(hold).terms().from()), amount);
+                    moving.accept(assetOf.apply(referenced.terms(hold).from()), amount);
                 case Operation.ReleaseHold(HoldId hold) -> {
-                    Operation.PlaceHold terms = proofBundle.hold(hold).terms();
-                    requireNotForMember(body, terms, proofBundle);
+                    Operation.PlaceHold terms = referenced.terms(hold);
+                    requireNotForMember(draft, terms);
                     moving.accept(assetOf.apply(terms.from()), terms.amount());
                 }
                 case Operation.Clear _ ->
@@ -111,9 +117,11 @@ public final class SpendingTotal {
     }
 
     /** The member's signature would take one of the places that are kept for it, or get past a freeze of the releaser. */
-    private static void requireNotForMember(TransactionBody body, Operation.PlaceHold terms, ProofBundle proofBundle) {
-        int member = proofBundle.account(terms.from()).member();
-        if (body.signers().contains(proofBundle.epoch().members().get(member).clientKey())) {
+    private static void requireNotForMember(Draft draft, Operation.PlaceHold terms) {
+        int member = draft.referencedRecords().account(terms.from()).member();
+        if (draft.body()
+                .signers()
+                .contains(draft.proofBundle().epoch().members().get(member).clientKey())) {
             throw new NotGrantedException("a token with limits may not have a member sign for a hold");
         }
     }

@@ -89,7 +89,7 @@ final class PaymentGate {
      * @param present reads the ledger as it is now, since a draft's proofs may be old
      */
     Admitted admit(Draft draft, List<Signer> signers, ProofBundle present) {
-        var admitted = new Admitted(spending.add(draft.body(), draft.proofBundle()));
+        var admitted = new Admitted(spending.add(draft));
         ConsentRight.require(grant, draft.body(), signers, present);
         return admitted;
     }

@@ -357,7 +357,8 @@ public final class Draft {
                 .formatted(key.toString().substring(0, 16), names.isEmpty() ? "nobody" : String.join(" and ", names));
     }
 
-    ReferencedRecords referencedRecords() {
+    /** Resolves what the operations name, whether the ledger has it or they create it. */
+    public ReferencedRecords referencedRecords() {
         return referenced;
     }
 

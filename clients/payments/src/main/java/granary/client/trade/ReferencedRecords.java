@@ -27,7 +27,7 @@ import java.util.Set;
  * Resolves the accounts, assets and holds that some operations name, from a proof bundle or from the operations that
  * create them. The created ones need no proof, because the ledger refuses a transaction that creates what exists.
  */
-final class ReferencedRecords {
+public final class ReferencedRecords {
     private final ProofBundle proofBundle;
     private final Map<Long, Account> opened = new HashMap<>();
     private final Map<AssetId, Asset> defined = new HashMap<>();
@@ -95,7 +95,7 @@ final class ReferencedRecords {
         return proofBundle.epochOfProofs();
     }
 
-    Account account(long number) {
+    public Account account(long number) {
         Account account = opened.get(number);
         return account != null ? account : proofBundle.account(number);
     }
@@ -138,11 +138,11 @@ final class ReferencedRecords {
         return asset != null ? asset : proofBundle.asset(id);
     }
 
-    int scale(AssetId id) {
+    public int scale(AssetId id) {
         return asset(id).goods().scale();
     }
 
-    Operation.PlaceHold terms(HoldId id) {
+    public Operation.PlaceHold terms(HoldId id) {
         Operation.PlaceHold terms = placed.get(id);
         return terms != null ? terms : proofBundle.hold(id).terms();
     }
