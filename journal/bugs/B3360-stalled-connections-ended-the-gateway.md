@@ -39,3 +39,6 @@ During such a flood, a slow handshake from the flood's own address may be evicte
 ## Test
 
 `GatewayTlsTest.connectionsThatStallWithMuchInputAreEvictedAndIdleOnesAreNot`.
+
+Its first form demanded that the first socket be evicted, and failed once on a crowded machine. The server's threads take sockets up in no fixed order: one run evicted sockets 0 to 92 and 412 to 499, and spared most between them.
+It now demands 100 evictions, and `UnfinishedInputTest` checks that the oldest goes first.

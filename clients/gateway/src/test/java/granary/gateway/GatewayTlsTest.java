@@ -25,6 +25,7 @@ import java.security.KeyStore;
 import java.security.spec.ECGenParameterSpec;
 import java.security.spec.ECParameterSpec;
 import java.security.spec.ECPrivateKeySpec;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
@@ -106,17 +107,27 @@ class GatewayTlsTest extends SilentLedgerFixture {
             }
 
             // The server's own patience with a silent caller is 30 seconds.
-            sockets.getFirst().setSoTimeout(15_000);
-            assertThat(catchThrowable(sockets.getFirst().getInputStream()::readAllBytes))
-                    .satisfiesAnyOf(
-                            none -> assertThat(none).isNull(),
-                            reset -> assertThat(reset).isNotInstanceOf(SocketTimeoutException.class));
+            long deadline = System.nanoTime() + Duration.ofSeconds(15).toNanos();
+            // Its threads take the sockets up in no fixed order, so the first one need not be among the evicted.
+            while (sockets.stream().filter(GatewayTlsTest::isClosedByServer).count() < 100) {
+                assertThat(deadline - System.nanoTime())
+                        .as("time left for the evictions")
+                        .isPositive();
+            }
             assertThat(statusLineOn(idle)).contains(" 200 ");
         } finally {
             for (Socket socket : sockets) {
                 socket.close();
             }
         }
+    }
+
+    private static boolean isClosedByServer(Socket socket) {
+        Throwable failure = catchThrowable(() -> {
+            socket.setSoTimeout(1);
+            socket.getInputStream().readAllBytes();
+        });
+        return !(failure instanceof SocketTimeoutException);
     }
 
     private static String statusLineOn(Socket socket) throws IOException {
