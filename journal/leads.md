@@ -62,6 +62,12 @@ A lead is a fault that somebody suspected, and did not show. This page says what
 | A comma before the amount, and a silent stream | B2571, B2572 |
 | A false notice of a fork after a handover | B2601 |
 | Units in `feed --follow`, a netting's text, an HSM's label, a follower that loses every race, and a TLS curve | B2644 to B2648 |
+| A `pain.001` payment to a mistyped IBAN, and a gateway's volume that hangs on reads | B3268, B3263 |
+| A forged entry whose return has a reference of 142 bytes | B3320 |
+| An orderer's file of a branch that was given up | B3330 |
+| Seed 2000395's charter that was never enacted | B3350 |
+| A wiped orderer counts answers that it cannot verify | B3356 |
+| Pruning loses history beyond the limits. Within them, no loss was found | B3357 |
 
 ## No bug
 
@@ -124,7 +130,7 @@ Half an hour of `scripts/fuzz machines` on `34b7ffae` found nothing in 11 millio
 
 - 953 of 1,100 payments once had no answer in [the trial of all bounds](all-bounds.md), on a starved machine. Both later runs that passed answered them all.
 - Payments once took 113 s to resume after all of storage had lied. The same lie cost 3 s on `34b7ffae`, and 3 s on `f64c491a`, which recorded it. Each was one run.
-- [The executor that once signed other roots](attempts-on-epochs.md) fits B1021 only if it was slow or its checkpoint late, and neither was recorded. Reading found no other way to diverge, but left out undo.
+- [The executor that once signed other roots](attempts-on-epochs.md) was most likely B1021. A member's new key cuts off its gateway, so the ledger goes idle, and 16 s later the last checkpoint is still from before the change. With B1021 put back, the first such kill diverged. Unchanged code held in 18 kills, 9 of them with such a checkpoint. The old disk is gone, so this is an inference.
 - An audit among liars once ended with 1, and [its record is gone](promise-verdicts.md#on-16c4952f-among-liars-and-wrong-clocks). One executor's false root has that effect, rightly, and may have been the cause.
 - `TransfersBesideStateSyncTest` and `ChaosRunTest` give one result for one commit, but an unrelated change of schedule can fail them. The first once took 40.2 MB.
 - Nemesis verifies no short receipt, and chaos runs mix no versions.
@@ -139,16 +145,13 @@ Half an hour of `scripts/fuzz machines` on `34b7ffae` found nothing in 11 millio
 
 - In the simulator at full size, false progress reports beside a flood of stripe requests made one wait 2.2 s while two executors returned. Either lie alone gave 0.7 s. The cause is unknown.
 - On a crowded machine executors still make 130,000 to 300,000 single requests for pieces in the drill's restarts, for batches that were not forwarded whole.
-- By reading: more than f executors could forge an entry whose return has a reference of 142 bytes, where `ReturnRules.linked` assumes at most 140.
-- A `pain.001` payment to an IBAN with wrong check digits could be rejected at once. It stays pending until it is cancelled.
-- A gateway whose volume hangs on reads still holds up requests that carry a token. A firewall that shuts out only some members leaves a node `ready`.
+- A firewall that shuts out only some members leaves a node `ready`.
 
 ## Left by the work on ticks, batches and liars
 
 - While views are slow and all members use their own lanes, [the certificate's room](leaders-and-backlogs.md#what-is-left) limits the rate. Holders could sign a list that the leader chooses.
 - A δ of 35 ms shortened six attacks by 0 to 20% on aged links, and lengthened one. It was not taken, since one view in six already times out on a crowded machine.
 - An executor on 30,000 volumes spent 61 s of each start asking for checkpoint files that nobody had. A wiped one builds genesis for 3 CPU seconds before it asks for a snapshot.
-- A wiped orderer counts answers to its start whose certificates it cannot verify. B2991 mended only the other case.
 - With AVX2 but no FMA, the signatures' warm-up runs for ten minutes in vain. `VectorSupport` could check `UseFMA`.
 - By reading: a heavy clearing can force a thin batch, and a liar could slow a shared lane that way.
 
@@ -162,3 +165,38 @@ Half an hour of `scripts/fuzz machines` on `34b7ffae` found nothing in 11 millio
 - A trial cannot play `replace`.
 - The simulator sends no signature hints. Three simulated attacks [became worse](leaders-and-backlogs.md), for a cause that was not traced.
 - No test that we ran fails if `DamagedFiles.watch` forgets its list on disk. Only three were tried.
+
+## Left by the work on 0.6.0
+
+These were found by reading, unless a line says otherwise.
+
+Recoveries and pruning:
+
+- A `ReadBack` notice has no epoch, so f + 1 late holders might raise the floor of a new branch. Three tries did not show it, and none had slow links.
+- An orderer's floor never falls after a forced recovery. If all keep their disks, holders may wait for a whole volume.
+- A second branch within one epoch lowers no floor, and restores no proofs. `ProofPruner.enter` does not cancel a probe of the old branch.
+- Before it vouches for a volume, a holder probes one stripe of it. So proofs might be deleted beside manifests that have rotted unseen, which leads to B3357. One try did not show it.
+- Any quorum of executors lets an archiver's leaver retire, although most of them have pruned.
+- `EntryIndex` and `ClosedEntries` each make a `PageReader` that knows of no gaps. Their callers were not checked.
+
+Memory and limits:
+
+- A disperser's whole parcels once filled its heap with `--dispersers 1`. It did not repeat.
+- No run has filled a gateway's requests, connections and caches at once. A whole head with about 2,000 tiny headers is not charged to its request.
+- A large payment file may get 429 for as long as bulks keep coming.
+- A console's page ends at a whole millisecond, so over 25,000 entries of one account in one block may not be shown.
+- Anybody can place holds toward a house, and `clearing draft` must list them all within 30 s.
+
+Drafts and clients:
+
+- With two debtors, the lower median lets one of them decide which holds are for a later day.
+- `netting sign` asks nobody, and signs a draft whose window has closed or lies far ahead.
+- Any charter makes a return in an open draft fail for good as `unproven-payment`.
+- A running TypeScript client reads its store's handovers once, and misses those that another process stores.
+- With a wrong `~/.postgresql/root.crt`, `psql` refuses `sslmode=prefer` and `allow`, and `follow` writes. It was seen once. Those modes promise nothing against an impostor.
+
+Operating:
+
+- `node move` writes beside genesis, which the Kubernetes manifest does not make writable. A pod that restarts tries a wrong PIN again.
+- The gauge of a crowded machine may misread a container's share of the cores.
+- Each was seen once: `key encrypt` accepts a node's key, which must be plain, and a gateway starts without a word on an expired certificate.

@@ -152,7 +152,7 @@ A model that wrote none of the product recorded and judged these runs. They ran 
 | `run --seed 14001 --minutes 4 --liars --stories issuers_say,daily_limit,long_draft,returns,lists --ordeals none` | Every check that applied held, on 31,235 places. P103 to P107 held on five stories each |
 | `drill --seed 14002 --only last-release`, with 0.2.0 | P88, P89 and P91 held |
 | The same for `packs`, `forks` and `members` | P16, P47, P73, P76, P84, P87 and P100 held, as far as those drills reach |
-| `sim`, seeds 2,000,000 to 2,000,899 at mixed sizes, and at least 231 more before the sweep was stopped | **One violation, which is open.** Seed 2000395 waited 60 s in vain for a pending amendment to be enacted (P93). Whether the product or the simulator is at fault is not known. Replay it with `./granary sim --seed 2000395 --size mixed --trace` |
+| `sim`, seeds 2,000,000 to 2,000,899 at mixed sizes, and at least 231 more before the sweep was stopped | **One violation.** Seed 2000395 waited 60 s in vain for a pending amendment to be enacted (P93). Its cause was found later: it is [B3350](bugs/B3350-a-pending-charter-was-forgotten.md) |
 | `SEEDS=3 scripts/plant-bugs`, with the 13 bugs added since `936464d3` and three changed ones | A named test caught each. The control with no bug was not run |
 
 Each drill caught its three forgeries. Those of `run` were not tried.

@@ -628,6 +628,86 @@ Each file says how its bug showed, what caused it, how it was fixed, what that c
 | [B3153](B3153-a-newcomer-blamed-for-its-leaver.md) | A newcomer was blamed for its leaver's false shard | fixed |
 | [B3160](B3160-filing-fell-behind-on-a-crowded-machine.md) | Filing fell behind for good on a crowded machine | fixed |
 | [B3161](B3161-crowded-client-stays-with-a-liar.md) | A client on a crowded machine stays with a lying disperser | open |
+| [B3201](B3201-draft-acted-on-another-hold.md) | A draft acted on another hold than its signer was shown | fixed |
+| [B3202](B3202-list-hid-a-lien.md) | A gateway hid a lien from TypeScript's `list()` | fixed |
+| [B3203](B3203-a-day-was-cleared-twice.md) | The same day's file was cleared twice | fixed |
+| [B3204](B3204-a-clearing-took-a-later-days-hold.md) | A clearing paid from the hold for a later day, and released today's | fixed |
+| [B3205](B3205-a-covered-member-was-called-short.md) | A covered member was said to have set aside 0.00 | fixed |
+| [B3206](B3206-a-debtor-stopped-a-clearing.md) | A debtor stopped the whole clearing | fixed |
+| [B3207](B3207-a-debtor-was-shown-a-credit.md) | A member that paid 3,125.00 was shown "+1,875.00" | fixed |
+| [B3208](B3208-a-cut-file-paid-another-amount.md) | A cut or unquoted file paid another amount, account or reference | fixed |
+| [B3209](B3209-a-bulk-of-operations-paid-around-a-mistake.md) | A bulk of operations with a closed or unknown payee paid its other rows | fixed |
+| [B3210](B3210-an-expiring-token-had-every-right.md) | A token whose only limit was `--expires` had every right | fixed |
+| [B3211](B3211-drafts-outlived-their-token.md) | An expired and revoked token spent two days' limits at once | fixed |
+| [B3212](B3212-a-routes-signature-paid-for-a-draft.md) | A token passed its daily limit by asking for a route's signature first | fixed |
+| [B3213](B3213-a-token-cancelled-anothers-payments.md) | A token for one account cancelled and read another's payments | fixed |
+| [B3214](B3214-an-error-told-anothers-asset.md) | An error told a limited token what any account holds | fixed |
+| [B3215](B3215-a-routed-bulk-counted-twice.md) | A routed bulk counted twice against its daily limit, and stopped half paid | fixed |
+| [B3216](B3216-an-outage-used-up-a-routes-limit.md) | An outage used up a route's daily limit, with nothing paid | fixed |
+| [B3217](B3217-old-proof-hid-a-consent.md) | An issuer was not told that its signature was its consent | fixed |
+| [B3218](B3218-far-draft-could-not-be-called-off.md) | A draft that was dated days ahead could not be called off | fixed |
+| [B3219](B3219-retry-of-a-return-was-called-reused.md) | `KeyedPayer` called the retry of a return another request | fixed |
+| [B3220](B3220-a-statement-booked-entries-on-the-wrong-day.md) | A `camt.053` booked entries on the wrong day, on later pages and across a change of the clocks | fixed |
+| [B3221](B3221-a-files-charset-was-ignored.md) | The gateway ignored a payment file's charset, and signed a garbled reference | fixed |
+| [B3222](B3222-follow-trusted-what-psql-refuses.md) | `follow` gave a member's entries to a server that `psql` refuses | fixed |
+| [B3223](B3223-a-late-clearing-hid-its-id.md) | A late clearing's id was never printed | fixed |
+| [B3224](B3224-the-releases-time-zones-were-old.md) | Daily limits started again an hour off, since the release's time zones were old | fixed |
+| [B3225](B3225-a-return-lacked-its-payments-id.md) | A return in a `camt.053` never had its payment's `EndToEndId` | fixed |
+| [B3226](B3226-drafted-accounts-shared-a-number.md) | Accounts that waited for an issuer's consent all got the same number | fixed |
+| [B3227](B3227-typescript-called-the-gateway-a-liar.md) | By its guide, TypeScript called the practice gateway a liar after it had paid | fixed |
+| [B3240](B3240-given-up-packs-passed-for-true.md) | Packs that a recovery gave up passed for true, and new pieces were deleted | fixed |
+| [B3241](B3241-a-forced-recovery-stranded-history.md) | After a forced recovery no holder served the ended epoch | fixed |
+| [B3242](B3242-an-audit-gave-up-during-its-walk.md) | `audit` gave up on a ledger with much pruned history | fixed |
+| [B3243](B3243-an-index-outlasted-its-results.md) | A statement ended an archiver that had once had an index | fixed |
+| [B3244](B3244-a-refused-charter-was-enacted.md) | A charter that `submit` called refused was enacted | fixed |
+| [B3245](B3245-a-pending-charter-stopped-going-back.md) | A pending charter kept a node from going back to 0.4.0 | fixed |
+| [B3246](B3246-stragglers-were-not-told.md) | Programs of 0.4.0 were not told that they are too old | fixed |
+| [B3247](B3247-nodes-ran-a-replaced-jars-old-code.md) | Nodes ran the old code of a replaced jar | fixed |
+| [B3248](B3248-verified-without-pruned-blocks.md) | A holder that had stopped packing stayed verified | fixed |
+| [B3249](B3249-lapsed-draft-was-never-proven.md) | With one archiver down, retries never proved that a pruned draft had lapsed | fixed |
+| [B3250](B3250-pruned-blocks-timed-out.md) | Pruned blocks took up to 22 s, and got 503 with one archiver down | fixed |
+| [B3251](B3251-the-container-runbook-lost-settings.md) | The runbook for containers made a moved node count as restored | fixed |
+| [B3252](B3252-the-archive-printed-commands-that-it-lacks.md) | The archive's README and hints gave commands that it lacks | fixed |
+| [B3260](B3260-payment-files-ended-the-gateway.md) | Six payment files of one limited token made the gateway run out of memory | fixed |
+| [B3261](B3261-a-cached-transaction-kept-its-batch.md) | Looking up old payment keys ended a gateway | fixed |
+| [B3262](B3262-pieces-waited-for-the-disk-without-a-bound.md) | Members within their quotas ended a holder whose disk paused | fixed |
+| [B3263](B3263-a-hung-volume-hung-the-gateway.md) | A hung volume of tokens hung the whole gateway | fixed |
+| [B3264](B3264-a-bulk-of-returns-never-began.md) | A large bulk of returns never began | fixed |
+| [B3265](B3265-a-full-bulk-was-called-bad-json.md) | A bulk of 8,000 liens was called malformed JSON | fixed |
+| [B3266](B3266-a-streamed-clearing-was-too-large.md) | A clearing got 413 if its sender stated no length | fixed |
+| [B3267](B3267-an-absent-owner-held-up-a-large-file.md) | An absent route's owner held up a large file's payments within the bank | fixed |
+| [B3268](B3268-a-mistyped-iban-stayed-pending.md) | A payment to a mistyped IBAN stayed pending for ever | fixed |
+| [B3269](B3269-typescript-sent-no-draft-with-a-narrow-token.md) | With a token for certain accounts, TypeScript never sent a draft that had a deadline | fixed |
+| [B3270](B3270-a-liar-starved-a-far-readers-list.md) | One lying executor kept a distant reader from getting a list | fixed |
+| [B3271](B3271-a-far-reader-got-no-changing-list.md) | A distant reader got no list that changes in every block | fixed |
+| [B3272](B3272-the-console-failed-on-a-busy-account.md) | The console could not show a busy account's statement | fixed |
+| [B3273](B3273-follow-waited-on-a-wrong-url.md) | `follow` took a mistake in its URL for an outage | fixed |
+| [B3300](B3300-clearing-hid-a-lien.md) | A clearing's words hid that a lien ended | fixed |
+| [B3301](B3301-two-drafts-looked-like-one.md) | Two drafts with one id looked like one | fixed |
+| [B3320](B3320-a-forged-return-made-an-unreadable-entry.md) | The return of a forged payment made an entry that nobody could read | fixed |
+| [B3330](B3330-a-restored-file-of-another-branch.md) | An orderer or executor took a file of another branch for its own | fixed |
+| [B3331](B3331-an-orderers-floor-outlived-a-recovery.md) | An orderer's pruning floor outlived a forced recovery | fixed |
+| [B3350](B3350-a-pending-charter-was-forgotten.md) | A charter that `submit` called pending was forgotten | fixed |
+| [B3351](B3351-submit-believed-liars.md) | `charter submit` believed as few nodes as may lie | fixed |
+| [B3352](B3352-a-joined-archiver-kept-no-index.md) | `node join` gave no index to a newcomer that its charter made an archiver | fixed |
+| [B3353](B3353-an-archiver-could-not-be-expelled.md) | An archiver could not be expelled at once | fixed |
+| [B3354](B3354-a-moved-node-could-not-read-its-address.md) | After `node move` by a root with a strict umask, the node did not start | fixed |
+| [B3355](B3355-a-tip-that-nobody-signed.md) | At a recovery, TypeScript called an honest gateway a liar | fixed |
+| [B3356](B3356-a-fence-from-unverified-answers.md) | A wiped orderer set its fence from answers that it could not verify | fixed |
+| [B3357](B3357-lost-manifests-strand-sound-packs.md) | The same manifests lost on every holder strand a pruned volume | open |
+| [B3360](B3360-stalled-connections-ended-the-gateway.md) | Stalled TLS connections ended the gateway | fixed |
+| [B3361](B3361-a-true-statement-called-false.md) | `verify` called a true statement false when it lacked a handover | fixed |
+| [B3362](B3362-a-lying-gateway-froze-node.md) | One reply of a lying gateway froze a TypeScript client's process | fixed |
+| [B3363](B3363-an-admitted-member-could-not-open-its-payer.md) | An admitted member's program could not open `KeyedPayer` | fixed |
+| [B3364](B3364-a-typescript-read-outlived-its-deadline.md) | A TypeScript read outlived its deadline | fixed |
+| [B3365](B3365-a-new-client-key-left-the-hsm.md) | `charter rekey` took a member's key out of its HSM | fixed |
+| [B3366](B3366-no-link-to-new-nodes-without-the-hsm.md) | While its HSM is away, a gateway stops reading once executors are replaced | open |
+| [B3367](B3367-five-banks-with-a-key-for-each-route.md) | Five banks with a key for each route cannot net | open |
+| [B3370](B3370-a-far-ticket-stopped-typescript.md) | One customer's far ticket stopped TypeScript's drafts | fixed |
+| [B3371](B3371-a-clearing-leg-took-the-goods.md) | Under version 4, a buyer got the goods and kept the price | fixed |
+| [B3380](B3380-a-files-header-changed-its-keys.md) | The same `pain.001` was paid twice, under two readings of its ids | fixed |
+| [B3383](B3383-a-statement-took-a-day-that-does-not-exist.md) | A statement took 31 November for the 30th | fixed |
+| [B3385](B3385-follow-waited-on-two-more-mistakes.md) | `follow` still took two mistakes in its URL for an outage | fixed |
 
 ## What the fixes cost together
 
