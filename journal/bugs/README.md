@@ -685,6 +685,7 @@ Each file says how its bug showed, what caused it, how it was fixed, what that c
 | [B3300](B3300-clearing-hid-a-lien.md) | A clearing's words hid that a lien ended | fixed |
 | [B3301](B3301-two-drafts-looked-like-one.md) | Two drafts with one id looked like one | fixed |
 | [B3320](B3320-a-forged-return-made-an-unreadable-entry.md) | The return of a forged payment made an entry that nobody could read | fixed |
+| [B3321](B3321-full-tickets-stop-a-clearing.md) | A debtor can use up the place that a clearing's ticket needs | open |
 | [B3330](B3330-a-restored-file-of-another-branch.md) | An orderer or executor took a file of another branch for its own | fixed |
 | [B3331](B3331-an-orderers-floor-outlived-a-recovery.md) | An orderer's pruning floor outlived a forced recovery | fixed |
 | [B3350](B3350-a-pending-charter-was-forgotten.md) | A charter that `submit` called pending was forgotten | fixed |
@@ -705,6 +706,11 @@ Each file says how its bug showed, what caused it, how it was fixed, what that c
 | [B3367](B3367-five-banks-with-a-key-for-each-route.md) | Five banks with a key for each route cannot net | open |
 | [B3370](B3370-a-far-ticket-stopped-typescript.md) | One customer's far ticket stopped TypeScript's drafts | fixed |
 | [B3371](B3371-a-clearing-leg-took-the-goods.md) | Under version 4, a buyer got the goods and kept the price | fixed |
+| [B3372](B3372-a-debtor-faked-a-cleared-day.md) | A debtor made an unpaid day look cleared | fixed |
+| [B3373](B3373-a-renewed-day-was-cleared-twice.md) | A day was cleared twice after another member renewed its draft | fixed |
+| [B3374](B3374-an-unwritten-draft-blocked-its-day.md) | A draft that was never written blocked its day | fixed |
+| [B3375](B3375-small-holds-stopped-a-draft.md) | A covered debtor stopped the draft with small holds | fixed |
+| [B3376](B3376-a-shorter-request-was-called-a-retry.md) | `KeyedPayer` called a shorter request a retry | fixed |
 | [B3380](B3380-a-files-header-changed-its-keys.md) | The same `pain.001` was paid twice, under two readings of its ids | fixed |
 | [B3383](B3383-a-statement-took-a-day-that-does-not-exist.md) | A statement took 31 November for the 30th | fixed |
 | [B3385](B3385-follow-waited-on-two-more-mistakes.md) | `follow` still took two mistakes in its URL for an outage | fixed |
