@@ -6,6 +6,7 @@ import granary.protocol.statement.FeedPage;
 import granary.testkit.Slow;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -124,6 +125,59 @@ class GatewayBulksIT extends GatewayFixture {
 
         assertThat(outcomesIn(send(gateway, "rekeyed", orders).ok())).containsExactly("cancelled", "settled");
         assertThat(gateway.balance(52)).isEqualTo("1000005");
+    }
+
+    /** B3382. */
+    @Test
+    void noBulkBeginsThatWouldTakeMoreThanIsLeftOfAPaymentOrAHold() {
+        String placing =
+                "{'type': 'place-hold', 'from': 70, 'to': 71, 'amount': '5', 'asset': 'UNIT@0', 'poster': 71, 'releaser': 71%s}";
+        String hold =
+                "70." + gateway.operate(placing.formatted("")).ok().get("id").stringValue() + ".0";
+        gateway.operate(paying(70, 72, 5)).ok();
+        String sequence = gateway.get("/v1/accounts/72/statement")
+                .ok()
+                .findValuesAsString("sequence")
+                .getLast();
+        IntFunction<String> returning =
+                amount -> "{'type': 'return', 'from': 72, 'sequence': %s, 'amount': '%d', 'asset': 'UNIT@0'}"
+                        .formatted(sequence, amount);
+        IntFunction<String> posting = amount ->
+                "{'type': 'post-hold', 'hold': '%s', 'amount': '%d', 'asset': 'UNIT@0'}".formatted(hold, amount);
+        IntFunction<String> clearing = amount ->
+                "{'type': 'clear', 'house': 71, 'asset': 'UNIT@0', 'positions': [{'account': 70, 'amount': '-%1$d', 'hold': '%2$s'}, {'account': 71, 'amount': '%1$d'}]}"
+                        .formatted(amount, hold);
+        String releasing = "{'type': 'release-hold', 'hold': '%s'}".formatted(hold);
+        String sound = paying(70, 73, 1);
+        gateway.operate(returning.apply(1) + ", " + posting.apply(1)).ok();
+
+        Map.of(
+                        List.of(sound, returning.apply(5)), "bad-amount",
+                        List.of(returning.apply(2), returning.apply(3)), "bad-amount",
+                        List.of(sound, posting.apply(5)), "bad-amount",
+                        List.of(posting.apply(2), posting.apply(3)), "bad-amount",
+                        List.of(sound, clearing.apply(5)), "bad-amount",
+                        List.of(releasing, releasing), "unknown-hold",
+                        List.of(posting.apply(4), releasing), "unknown-hold",
+                        List.of(clearing.apply(1), clearing.apply(2)), "unknown-hold",
+                        List.of(sound, placing.formatted(", 'expires': '2020-01-01T00:00:00Z'")), "bad-request",
+                        List.of(sound, "{'type': 'set-status', 'account': 0, 'status': 'closed'}"), "bad-request")
+                .forEach((rows, code) -> assertThat(send(gateway, "left", transactions(2, rows::get))
+                                .problem(code)
+                                .get("detail")
+                                .asString())
+                        .contains("transactions[1]"));
+
+        List<String> mended = List.of(
+                returning.apply(2),
+                returning.apply(2),
+                posting.apply(2),
+                posting.apply(2),
+                placing.formatted(", 'expires': '2999-01-01T00:00:00Z'"));
+        assertThat(outcomesIn(
+                        send(gateway, "left", transactions(5, mended::get)).ok()))
+                .containsOnly("settled");
+        assertThat(gateway.balance(73)).isEqualTo("1000000");
     }
 
     /** B3264. With a page of the feed for each return, reading alone took longer than this wait. */

@@ -6,6 +6,7 @@ import granary.gateway.access.Signatories;
 import granary.gateway.http.Problem;
 import granary.protocol.register.Account;
 import granary.protocol.register.Hold;
+import granary.protocol.register.RecordKey;
 import granary.protocol.transaction.AccountStatus;
 import granary.protocol.transaction.HoldId;
 import granary.protocol.transaction.NetPosition;
@@ -33,16 +34,25 @@ final class BulkCheck {
     /** The accounts and assets that the bulk's transactions so far create. */
     private final Set<Object> created = new HashSet<>();
 
-    /** The accounts and the holds that the bulk names must have been read. One that is not among them does not exist. */
-    BulkCheck(Map<Long, Account> accounts, Map<HoldId, Hold> holds, ProofBundle records) {
+    /** What they leave of the holds that they use. Nothing is left of one that they end. */
+    private final Map<HoldId, Long> remaining = new HashMap<>();
+
+    /** How much of each payment has been returned, on the ledger or by them. */
+    private final Map<RecordKey, Long> returned;
+
+    /** The accounts, holds and earlier returns that the bulk names must have been read. One that is not among them does not exist. */
+    BulkCheck(
+            Map<Long, Account> accounts, Map<HoldId, Hold> holds, Map<RecordKey, Long> returned, ProofBundle records) {
         this.accounts = accounts;
         this.holds = holds;
+        this.returned = new HashMap<>(returned);
         this.records = records;
     }
 
     /** Throws the first mistake of the bulk's next transaction. */
     void requireSound(TransactionBody body) {
         var changed = new HashMap<Long, AccountStatus>();
+        var newIssuers = new HashSet<Long>();
         LongConsumer open = number -> requireNotClosed(number, changed);
         for (Operation operation : body.operations()) {
             switch (operation) {
@@ -54,26 +64,30 @@ final class BulkCheck {
                 }
                 case Operation.Return back -> {
                     LongStream.of(back.from(), back.to()).forEach(open);
-                    if (back.amount()
-                            > Returns.payment(records, back.from(), back.sequence())
-                                    .entry()
-                                    .amount()) {
-                        throw Problem.BAD_AMOUNT.because("that is more than entry %d paid".formatted(back.sequence()));
+                    giveBack(back);
+                }
+                case Operation.PlaceHold terms -> {
+                    LongStream.of(terms.from(), terms.to()).forEach(open);
+                    if (hasLapsed(terms)) {
+                        throw Problem.BAD_REQUEST.because("the hold's expiry has passed");
                     }
                 }
-                case Operation.PlaceHold terms ->
-                    LongStream.of(terms.from(), terms.to()).forEach(open);
-                case Operation.PostHold post -> {
-                    Operation.PlaceHold terms = active(body, post.hold());
+                case Operation.PostHold(HoldId hold, long amount) -> {
+                    Operation.PlaceHold terms = active(body, hold);
                     LongStream.of(terms.poster(), terms.to()).forEach(open);
+                    take(hold, amount);
                 }
                 // With the member's signature, a closed releaser is no obstacle.
-                case Operation.ReleaseHold release -> active(body, release.hold());
+                case Operation.ReleaseHold(HoldId hold) -> {
+                    var _ = active(body, hold);
+                    remaining.put(hold, 0L);
+                }
                 case Operation.Clear clear -> requireSound(body, clear, open);
                 case Operation.Issue issue -> open.accept(issue.to());
                 case Operation.Redeem redeem -> open.accept(redeem.from());
                 case Operation.DefineAsset define -> {
                     open.accept(define.issuer());
+                    newIssuers.add(define.issuer());
                     requireNew(
                             define.asset(),
                             "the asset",
@@ -86,6 +100,12 @@ final class BulkCheck {
                 case Operation.SetStatus(long number, AccountStatus status) -> {
                     if (status != AccountStatus.CLOSED) {
                         open.accept(number);
+                    } else if (newIssuers.contains(number)
+                            || Optional.ofNullable(accounts.get(number))
+                                    .filter(Account::issuer)
+                                    .isPresent()) {
+                        throw Problem.BAD_REQUEST.because(
+                                "account %d is an issuer's, and can never be closed".formatted(number));
                     }
                     changed.put(number, status);
                 }
@@ -117,7 +137,33 @@ final class BulkCheck {
                 throw Problem.UNKNOWN_HOLD.because("%s is no hold of account %d for house %d"
                         .formatted(position.hold().orElseThrow(), position.account(), clear.house()));
             }
+            position.hold().ifPresent(hold -> {
+                take(hold, -Math.clamp(position.amount(), -Long.MAX_VALUE, 0));
+                remaining.put(hold, 0L);
+            });
         }
+    }
+
+    private void giveBack(Operation.Return back) {
+        var key = new RecordKey.OfReturns(back.from(), back.sequence());
+        long paid =
+                Returns.payment(records, back.from(), back.sequence()).entry().amount();
+        long before = returned.getOrDefault(key, 0L);
+        if (back.amount() > paid - before) {
+            throw Problem.BAD_AMOUNT.because("that is more than entry %d paid%s"
+                    .formatted(
+                            back.sequence(), before == 0 ? "" : ", less its returns on the ledger and in this bulk"));
+        }
+        returned.put(key, before + back.amount());
+    }
+
+    /** Unlike a balance, a hold never grows. It must have been found {@link #active}. */
+    private void take(HoldId hold, long amount) {
+        long left = remaining.getOrDefault(hold, 0L);
+        if (amount > left) {
+            throw Problem.BAD_AMOUNT.because("that is more than is left of the hold " + hold);
+        }
+        remaining.put(hold, left - amount);
     }
 
     private void requireNotClosed(long number, Map<Long, AccountStatus> changed) {
@@ -130,12 +176,27 @@ final class BulkCheck {
     }
 
     private Operation.PlaceHold active(TransactionBody body, HoldId id) {
-        return Signatories.placedBy(body, id)
-                .or(() -> Optional.ofNullable(holds.get(id))
-                        .filter(hold -> hold.state() == Hold.State.ACTIVE)
-                        .map(Hold::terms))
+        Optional<Hold> filed = Optional.ofNullable(holds.get(id));
+        Operation.PlaceHold terms = Signatories.placedBy(body, id)
+                .or(() ->
+                        filed.filter(hold -> hold.state() == Hold.State.ACTIVE).map(Hold::terms))
+                .filter(found -> !hasLapsed(found))
                 .orElseThrow(
                         () -> Problem.UNKNOWN_HOLD.because("the hold %s has ended, or was never placed".formatted(id)));
+        if (remaining.computeIfAbsent(id, _ -> filed.map(Hold::remaining).orElse(terms.amount())) == 0) {
+            throw Problem.UNKNOWN_HOLD.because("the hold %s is ended earlier in this bulk".formatted(id));
+        }
+        return terms;
+    }
+
+    /** Any proof tells a time that the ledger has reached. The gateway's clock may be wrong. */
+    private boolean hasLapsed(Operation.PlaceHold terms) {
+        return terms.expiresMillis() != Operation.PlaceHold.NEVER
+                && terms.expiresMillis()
+                        < records.proofOf(new RecordKey.OfBook(0))
+                                .seal()
+                                .attestation()
+                                .timeMillis();
     }
 
     private void requireNew(Object name, String kind, boolean exists) {

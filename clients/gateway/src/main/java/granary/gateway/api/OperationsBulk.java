@@ -34,6 +34,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -138,14 +139,16 @@ final class OperationsBulk implements PaymentRequest {
      * Reads the holds, the accounts and the returned entries side by side. The few other records, such as assets, are read
      * when they are needed.
      *
-     * @param withPositions whether to read what clearings' positions name, which only the check for mistakes needs
+     * @param forCheck whether to read what only the check for mistakes needs: what clearings' positions name, and earlier returns
      */
-    private Named read(List<OperationsOrder> open, boolean withPositions) {
-        ProofBundle records = ProofBundle.from(means.genesis(), means.services().client(), call::timeLeft);
+    private Named read(List<OperationsOrder> open, boolean forCheck) {
+        Supplier<ProofBundle> present =
+                () -> ProofBundle.from(means.genesis(), means.services().client(), call::timeLeft);
+        ProofBundle records = present.get();
         List<JsonNode> operations =
                 open.stream().flatMap(order -> order.json().valueStream()).toList();
         List<JsonNode> positions = operations.stream()
-                .filter(_ -> withPositions)
+                .filter(_ -> forCheck)
                 .flatMap(operation -> operation.path("positions").valueStream())
                 .toList();
         var holds = new HashMap<HoldId, Hold>();
@@ -156,8 +159,7 @@ final class OperationsBulk implements PaymentRequest {
         // No signature needs the positions' proofs, so they are not kept.
         positions.stream()
                 .gather(Gatherers.windowFixed(NetPosition.MAX_IN_TRANSACTION))
-                .forEach(some -> readHolds(
-                        some, ProofBundle.from(means.genesis(), means.services().client(), call::timeLeft), holds));
+                .forEach(some -> readHolds(some, present.get(), holds));
         Stream<Long> named = LongStream.concat(
                         open.stream().flatMapToLong(OperationsOrder::numbersNamed),
                         positions.stream()
@@ -166,7 +168,8 @@ final class OperationsBulk implements PaymentRequest {
                 .boxed();
         var accounts =
                 new HashMap<>(means.payers().read(Stream.concat(named, ofHolds).toList(), call));
-        List<Long> repaid = means.entries().fetch(records, returnedIn(operations, accounts)).stream()
+        List<Entry> payments = means.entries().fetch(records, returnedIn(operations, accounts));
+        List<Long> repaid = payments.stream()
                 .map(Entry::counterparty)
                 .filter(number -> number >= 0 && !accounts.containsKey(number))
                 .distinct()
@@ -175,7 +178,8 @@ final class OperationsBulk implements PaymentRequest {
             accounts.putAll(means.payers().read(repaid, call));
         }
         ProofBundle visible = means.services().forToken(records, call).withAccounts(accounts);
-        return new Named(visible, new BulkCheck(accounts, holds, visible));
+        Map<RecordKey, Long> returned = forCheck ? ReturnedAmounts.of(payments, present) : Map.of();
+        return new Named(visible, new BulkCheck(accounts, holds, returned, visible));
     }
 
     private static void readHolds(List<JsonNode> naming, ProofBundle records, Map<HoldId, Hold> into) {

@@ -121,7 +121,7 @@ final class TransfersRequest implements PaymentRequest {
                                 .toList(),
                         call::timeLeft);
         var gate = new PaymentGate(means.services(), call);
-        var check = new BulkCheck(present, Map.of(), means.services().proofBundle(call));
+        var check = new BulkCheck(present, Map.of(), Map.of(), means.services().proofBundle(call));
         var bodies = new TreeMap<Integer, TransactionBody>();
         routed.clear();
         stamps.forEach((place, stamp) -> orSetAside(List.of(place), begun, () -> {
