@@ -183,6 +183,7 @@ Memory and limits:
 
 - A disperser's whole parcels once filled its heap with `--dispersers 1`. It did not repeat.
 - No run has filled a gateway's requests, connections and caches at once. A whole head with about 2,000 tiny headers is not charged to its request.
+- `/v1/drafts` charges nothing for a clearing's proofs or its answer. With 48 at once beside files, a gateway's heap reached 872 of 1,024 MiB, and it did not exit.
 - A large payment file may get 429 for as long as bulks keep coming.
 - A console's page ends at a whole millisecond, so over 25,000 entries of one account in one block may not be shown.
 - Anybody can place holds toward a house, and `clearing draft` must list them all within 30 s.

@@ -712,8 +712,12 @@ Each file says how its bug showed, what caused it, how it was fixed, what that c
 | [B3375](B3375-small-holds-stopped-a-draft.md) | A covered debtor stopped the draft with small holds | fixed |
 | [B3376](B3376-a-shorter-request-was-called-a-retry.md) | `KeyedPayer` called a shorter request a retry | fixed |
 | [B3380](B3380-a-files-header-changed-its-keys.md) | The same `pain.001` was paid twice, under two readings of its ids | fixed |
+| [B3381](B3381-a-limited-token-could-not-use-what-it-made.md) | A limited token could not use what its own transaction made | fixed |
 | [B3383](B3383-a-statement-took-a-day-that-does-not-exist.md) | A statement took 31 November for the 30th | fixed |
+| [B3384](B3384-a-token-could-test-any-accounts-asset.md) | A token for one account could test which asset any account holds | fixed |
 | [B3385](B3385-follow-waited-on-two-more-mistakes.md) | `follow` still took two mistakes in its URL for an outage | fixed |
+| [B3395](B3395-an-enacted-charter-was-called-stale.md) | `charter submit` called an enacted charter stale | fixed |
+| [B3396](B3396-one-caller-shuts-out-large-bulks.md) | One caller shuts out another's largest bulks of operations | open |
 
 ## What the fixes cost together
 

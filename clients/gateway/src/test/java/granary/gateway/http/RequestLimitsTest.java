@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import granary.backoffice.iso20022.Pain001;
 import granary.gateway.access.MemoryBudget;
+import granary.testkit.KnownBug;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each class of requests has its own limit, so callers can fill them all at once. */
 class RequestLimitsTest {
@@ -37,10 +40,7 @@ class RequestLimitsTest {
 
     @Test
     void aCallerThatTakesAllItCanLeavesRoomForTheLargestRequestOfAnother() {
-        var budget = new MemoryBudget(MemoryCosts.BUDGET_BYTES);
-        for (long bytes = MemoryCosts.BUDGET_BYTES / 3; bytes > 0; ) {
-            bytes = budget.leaseFor("greedy").tryResize(bytes) ? bytes : bytes / 2;
-        }
+        MemoryBudget budget = leftByAGreedyCaller();
 
         for (long bytes : List.of(
                 RequestClass.FILES.baseBytes + MemoryCosts.ofXml(16 << 20),
@@ -55,6 +55,28 @@ class RequestLimitsTest {
                 assertThat(lease.tryResize(bytes)).as("%d MiB", bytes >> 20).isTrue();
             }
         }
+    }
+
+    /** A bulk keeps a proof for each lien. In the control, it has a tenth of the liens and of the tokens. */
+    @ParameterizedTest
+    @ValueSource(ints = {10, 1})
+    @KnownBug(value = "B3396", failsWith = "room for the bulk", controls = 1)
+    void aCallerThatTakesAllItCanLeavesRoomForAnothersHeaviestBulkOfOperations(int divisor) {
+        long bytes = RequestClass.BULK.baseBytes
+                + MemoryCosts.ofJson(RequestClass.BULK.maxBodyBytes, Json.MAX_TOKENS / divisor)
+                + MemoryCosts.ofPayments(10_000 / divisor, 10_000 / divisor);
+
+        assertThat(leftByAGreedyCaller().leaseFor("modest").tryResize(bytes))
+                .as("room for the bulk")
+                .isTrue();
+    }
+
+    private static MemoryBudget leftByAGreedyCaller() {
+        var budget = new MemoryBudget(MemoryCosts.BUDGET_BYTES);
+        for (long bytes = MemoryCosts.BUDGET_BYTES / 3; bytes > 0; ) {
+            bytes = budget.leaseFor("greedy").tryResize(bytes) ? bytes : bytes / 2;
+        }
+        return budget;
     }
 
     @Test

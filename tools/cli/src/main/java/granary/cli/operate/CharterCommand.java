@@ -235,9 +235,10 @@ public final class CharterCommand extends BaseCommand {
                     throw new TradeException(
                             TradeException.Reason.UNANSWERED,
                             unconfirmed
-                                            .map(refusal -> "too few nodes took it, and some call it "
-                                                    + SafeText.of(refusal.toString())
-                                                    + ". This release finds no such fault, so it may yet be enacted")
+                                            .map(
+                                                    refusal -> "too few nodes took it, and some call it "
+                                                            + SafeText.of(refusal.toString())
+                                                            + ". That does not prove that it was not enacted, or that it will not be")
                                             .orElse(
                                                     "too few nodes have said that they took it, and it may yet be enacted")
                                     + ". It is safe to submit again");

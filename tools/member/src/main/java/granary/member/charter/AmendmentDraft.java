@@ -14,7 +14,6 @@ import granary.protocol.genesis.Member;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.ProtocolVersions;
 import granary.protocol.genesis.Terms;
-import granary.protocol.membership.Directory;
 import granary.protocol.message.DirectoryContents;
 import granary.protocol.verify.Verifier;
 import granary.runtime.OperatorClient;
@@ -113,12 +112,8 @@ public record AmendmentDraft(Verifier verifier, Amendment amendment, List<Signed
         return refusalUnder(verifier, nowMillis).or(this::refusalByEarlierReleases);
     }
 
-    /** Returns why no node that knows this directory can make it pending, however many more sign it. */
-    Optional<AmendmentRefusal> refusalIn(Directory known, long nowMillis) {
-        return refusalUnder(known.verifier(), nowMillis).or(() -> known.refusalAsOvertaken(charter()));
-    }
-
-    private Optional<AmendmentRefusal> refusalUnder(Verifier judge, long nowMillis) {
+    /** Returns why it cannot follow the judge's epoch, however many more sign it. A pending rival is no reason, since this one may have won already. */
+    Optional<AmendmentRefusal> refusalUnder(Verifier judge, long nowMillis) {
         return judge.charters()
                 .refusal(amendment, nowMillis)
                 .filter(refusal -> refusal.reason() != AmendmentRefusal.Reason.TOO_FEW_SIGNATURES)

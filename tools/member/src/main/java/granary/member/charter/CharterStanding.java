@@ -3,6 +3,7 @@ package granary.member.charter;
 import granary.protocol.charter.AmendmentRefusal;
 import granary.protocol.charter.AmendmentRefusal.Reason;
 import granary.protocol.charter.Charter;
+import granary.protocol.genesis.Committee;
 import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.membership.Directory;
@@ -38,7 +39,7 @@ public sealed interface CharterStanding {
                 && epoch.at(charter.epoch()).charterHash().equals(charter.hash())) {
             return Optional.of(new Enacted());
         }
-        return draft.refusalIn(known, Math.min(nowMillis, charter.deadlineMillis()))
+        return draft.refusalUnder(known.verifier(), Math.min(nowMillis, charter.deadlineMillis()))
                 .map(Refused::new);
     }
 
@@ -51,24 +52,29 @@ public sealed interface CharterStanding {
     static CharterStanding of(
             AmendmentDraft draft, Directory known, Map<NodeId, Optional<AmendmentRefusal>> answers, long nowMillis) {
         Predicate<Optional<Reason>> isVouched = reason -> known.epoch().terms().committees().stream()
-                .anyMatch(layer -> layer.nodes().stream()
-                                .filter(answers::containsKey)
-                                .map(answers::get)
-                                .filter(answer ->
-                                        answer.map(AmendmentRefusal::reason).equals(reason))
-                                .count()
-                        > layer.faults());
+                .anyMatch(layer -> count(layer, answers, reason) > layer.faults());
+        Committee orderers = known.epoch().ordering();
         List<AmendmentRefusal> refusals =
                 answers.values().stream().flatMap(Optional::stream).toList();
         return byDirectory(draft, known, nowMillis)
                 .or(() -> isVouched.test(Optional.empty()) ? Optional.of(new Pending()) : Optional.empty())
-                .or(() -> draft.refusalIn(known, nowMillis)
-                        .filter(_ -> isVouched.test(Optional.of(Reason.STALE)))
+                // Fewer orderers may all have missed its enactment.
+                .or(() -> draft.refusalUnder(known.verifier(), nowMillis)
+                        .filter(_ -> count(orderers, answers, Optional.of(Reason.STALE)) >= orderers.quorum())
                         .map(Refused::new))
                 .or(() -> mostFrequent(refusals, Reason.TOO_FEW_SIGNATURES::equals)
                         .filter(lack -> isVouched.test(Optional.of(lack.reason())))
                         .map(NeedsSignatures::new))
                 .orElseGet(() -> new Unknown(mostFrequent(refusals, reason -> reason != Reason.TOO_FEW_SIGNATURES)));
+    }
+
+    private static long count(
+            Committee layer, Map<NodeId, Optional<AmendmentRefusal>> answers, Optional<Reason> reason) {
+        return layer.nodes().stream()
+                .filter(answers::containsKey)
+                .map(answers::get)
+                .filter(answer -> answer.map(AmendmentRefusal::reason).equals(reason))
+                .count();
     }
 
     private static Optional<AmendmentRefusal> mostFrequent(List<AmendmentRefusal> refusals, Predicate<Reason> wanted) {

@@ -69,17 +69,32 @@ class CharterAmongReleasesTest {
 
         assertThat(CharterStanding.of(activation, empty, byNode(List.of(PENDING, PENDING)), DEADLINE_MILLIS + 1))
                 .isEqualTo(new CharterStanding.Pending());
-        assertThat(CharterStanding.of(activation, empty, byNode(List.of(lapsed, lapsed, PENDING)), DEADLINE_MILLIS + 1))
+        assertThat(CharterStanding.of(
+                        activation, empty, byNode(List.of(lapsed, lapsed, lapsed, PENDING)), DEADLINE_MILLIS + 1))
                 .isEqualTo(new CharterStanding.Refused(lapsed.orElseThrow()));
     }
 
+    /** B3395. The nodes that answer may have missed the enactment. */
     @Test
-    void anOvertakenCharterIsRefusedUnsent() {
+    void aLapseIsNotFinalOnTheWordOfFewerOrderersThanAQuorum() {
+        Optional<AmendmentRefusal> lapsed = Reason.STALE.because("its deadline has passed");
+
+        assertThat(CharterStanding.of(activation, empty, byNode(List.of(lapsed, lapsed)), DEADLINE_MILLIS + 1))
+                .isEqualTo(new CharterStanding.Unknown(lapsed));
+    }
+
+    /** B3395. Other nodes may have enacted it before its rival came. */
+    @Test
+    void anOvertakenCharterIsNotCalledRefused() {
         Directory later =
                 empty.with(signed(draft("Auditor", DEADLINE_MILLIS + 1)).amendment());
 
-        assertThat(CharterStanding.byDirectory(activation, later, NOW_MILLIS))
-                .containsInstanceOf(CharterStanding.Refused.class);
+        Optional<AmendmentRefusal> overtaken = later.refusalAsOvertaken(activation.charter());
+
+        assertThat(overtaken).isPresent();
+        assertThat(CharterStanding.byDirectory(activation, later, NOW_MILLIS)).isEmpty();
+        assertThat(standing(later, List.of(overtaken, overtaken, overtaken, overtaken)))
+                .isEqualTo(new CharterStanding.Unknown(overtaken));
     }
 
     @Test
