@@ -713,6 +713,7 @@ Each file says how its bug showed, what caused it, how it was fixed, what that c
 | [B3376](B3376-a-shorter-request-was-called-a-retry.md) | `KeyedPayer` called a shorter request a retry | fixed |
 | [B3380](B3380-a-files-header-changed-its-keys.md) | The same `pain.001` was paid twice, under two readings of its ids | fixed |
 | [B3381](B3381-a-limited-token-could-not-use-what-it-made.md) | A limited token could not use what its own transaction made | fixed |
+| [B3382](B3382-a-bulk-paid-around-rows-that-could-never-settle.md) | A bulk paid around rows that could never settle | fixed |
 | [B3383](B3383-a-statement-took-a-day-that-does-not-exist.md) | A statement took 31 November for the 30th | fixed |
 | [B3384](B3384-a-token-could-test-any-accounts-asset.md) | A token for one account could test which asset any account holds | fixed |
 | [B3385](B3385-follow-waited-on-two-more-mistakes.md) | `follow` still took two mistakes in its URL for an outage | fixed |
