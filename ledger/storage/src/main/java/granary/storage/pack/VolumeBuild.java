@@ -45,6 +45,21 @@ final class VolumeBuild {
             StripeRebuilder stripes,
             PackingPace pace) {}
 
+    /** Which branch a build is of, where a recovery has its base in the volume. */
+    enum Branch {
+        /** The node has no files of another branch for this volume. */
+        ONLY,
+
+        /** The build is run for its proof file, so it publishes that even below the floor, which release 0.5.0 left above the base. */
+        OLD,
+
+        /**
+         * Each piece is synced to the database too. The old files may have its only copy, and cannot be read with any of the new ones, as
+         * they would be after a crash between two replacements.
+         */
+        NEW
+    }
+
     /** What this node has of each of a stripe's batches, and what its old pack has in their places if any is lacking. */
     private record Own(List<StoredPiece> holdings, Map<BatchHeader, PieceSource.Unproven> unproven) {}
 
@@ -66,12 +81,7 @@ final class VolumeBuild {
     private final Host host;
     private final PackWriter writer;
     private final boolean withManifests;
-
-    /**
-     * Whether each piece is synced to the database too. The old files of the volume with a recovery's base may have its only copy, and
-     * cannot be read with any of the new ones, as they would be after a crash between two replacements.
-     */
-    private final boolean savesPieces;
+    private final Branch branch;
 
     /** The blocks that have come and are in no stripe yet, lowest first. */
     private final Deque<Block> uncut = new ArrayDeque<>();
@@ -90,12 +100,8 @@ final class VolumeBuild {
 
     /** The anchor is the volume's last block, or one above it. */
     VolumeBuild(
-            Parts parts,
-            long volume,
-            BlockDescent.Anchor anchor,
-            boolean savesPieces,
-            Consumer<PackWriter.Outcome> ended) {
-        this.savesPieces = savesPieces;
+            Parts parts, long volume, BlockDescent.Anchor anchor, Branch branch, Consumer<PackWriter.Outcome> ended) {
+        this.branch = branch;
         this.parts = parts;
         this.volume = volume;
         this.ended = ended;
@@ -196,7 +202,7 @@ final class VolumeBuild {
     }
 
     private void save(StripeShare share, Runnable then) {
-        if (!savesPieces) {
+        if (branch != Branch.NEW) {
             then.run();
             return;
         }
@@ -282,7 +288,7 @@ final class VolumeBuild {
     private void check() {
         step(writer::checkNext, () -> {
             if (writer.isChecked()) {
-                step(() -> writer.publish(volume < parts.catalogue().floor()), () -> end(PackWriter.Outcome.DONE));
+                step(() -> writer.publish(mayLackProofs()), () -> end(PackWriter.Outcome.DONE));
             } else {
                 host.clock()
                         .after(
@@ -290,6 +296,10 @@ final class VolumeBuild {
                                 this::check);
             }
         });
+    }
+
+    private boolean mayLackProofs() {
+        return branch != Branch.OLD && volume < parts.catalogue().floor();
     }
 
     private void step(Supplier<PackWriter.Outcome> task, Runnable then) {

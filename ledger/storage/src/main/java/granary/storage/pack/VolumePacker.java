@@ -14,6 +14,7 @@ import granary.protocol.verify.Verifier;
 import granary.protocol.volume.BackgroundPace;
 import granary.protocol.volume.FileScrubber;
 import granary.protocol.volume.RepairProgress;
+import granary.storage.pack.VolumeBuild.Branch;
 import granary.storage.store.PieceIndex;
 import java.util.ArrayList;
 import java.util.Optional;
@@ -277,9 +278,9 @@ public final class VolumePacker {
             Optional<BlockDescent.Anchor> anchor = ofOldBranch ? start.givenUp() : start.anchor();
             busy = anchor.isPresent() && (ofOldBranch || catalogue.toBuild().contains(volume));
             if (busy) {
-                boolean savesPieces = !ofOldBranch && start.givenUp().isPresent();
+                Branch branch = ofOldBranch ? Branch.OLD : start.givenUp().isPresent() ? Branch.NEW : Branch.ONLY;
                 build = new VolumeBuild(
-                        parts, volume, anchor.orElseThrow(), savesPieces, outcome -> onEnded(volume, outcome));
+                        parts, volume, anchor.orElseThrow(), branch, outcome -> onEnded(volume, outcome));
                 build.advance();
             } else if (ofOldBranch) {
                 catalogue.forgetPathless(volume);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import granary.ordering.OrderingInventory;
 import granary.protocol.chain.BlockHeader;
+import granary.protocol.codec.LayoutWriter;
 import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Pruning;
@@ -86,6 +87,44 @@ class GivenUpPacksTest {
         outage.world.runUntil(() -> interrupted.size() == outage.holders().size());
         outage.ledger.start();
 
+        outage.demandAllHistory();
+    }
+
+    /**
+     * B3390. Release 0.5.0 jumped over the base's volume, restored no proof file, and kept its floor. The orderers hear of that floor only
+     * afterwards, since the checkers rightly forbid what 0.5.0 had them delete.
+     */
+    @Test
+    void holdersWhoseFloorStayedAboveTheBaseRestoreItsVolume() {
+        var outage = new Outage(true, false);
+        outage.recover();
+        outage.world.runFor(40_000);
+        var stranding = outage.world
+                .links()
+                .drop(sent -> sent.to().isIn(Layer.STORAGE)
+                        && (sent.carries(StorageMessage.ShardPart.class)
+                                || (sent.carries(ChainMessage.Blocks.class)
+                                        && sent.to().monitor().metric("chain_jumps") == 0)));
+        outage.ledger.start();
+        outage.world.runUntil(() ->
+                outage.holders().stream().allMatch(holder -> holder.monitor().metric("chain_jumps") > 0));
+        outage.world.runFor(1000);
+        byte[] floor = new LayoutWriter().i64(outage.baseVolume + 2).toArray();
+        for (SimNode holder : outage.holders()) {
+            holder.disk().writeBack();
+            holder.crash();
+            holder.disk().tamper(new Writes().put(StorageTable.FLOOR.first(), floor));
+            assertThat(holder.disk().files().durable()).doesNotContainKey(new Name(Packs.PROOFS, outage.baseVolume));
+        }
+        stranding.lift();
+        var deaf = outage.world
+                .links()
+                .drop(sent -> sent.to().isIn(Layer.ORDERING) && sent.carries(StorageMessage.ReadBack.class));
+
+        outage.ledger.start();
+
+        outage.packing.awaitPacked(outage.holders());
+        deaf.lift();
         outage.demandAllHistory();
     }
 
