@@ -85,8 +85,9 @@ public final class ProofPruner {
         }
     }
 
-    /** The new charter may keep history for longer. */
+    /** The new charter may keep history for longer. After a recovery, nobody may have the stripe that is being read. */
     public void enter(NodeIdentity next) {
+        endRead();
         identity = next;
         notices.enter(next.epoch());
         stripes.enter(next.epoch());
@@ -175,10 +176,18 @@ public final class ProofPruner {
         long oldMillis = holder.sealed().timeMillis() - PruningFloor.keepMillis(epoch);
         long from = readBack;
         host.workers().runInBackground(() -> firstBlockOfLastOldVolume(from, intact, oldMillis), found -> {
-            reading = found.isPresent();
-            found.ifPresent(first ->
-                    cancelRead = stripes.read(first.height() - 1, first.parent(), false, new Probe(epoch, first)));
+            if (epoch.number() == identity.epoch().number()) {
+                reading = found.isPresent();
+                found.ifPresent(first ->
+                        cancelRead = stripes.read(first.height() - 1, first.parent(), false, new Probe(epoch, first)));
+            }
         });
+    }
+
+    private void endRead() {
+        cancelRead.run();
+        cancelRead = () -> {};
+        reading = false;
     }
 
     /** Runs as a task, and searches the volumes between the two numbers for the last one that began by that time. */
@@ -240,9 +249,8 @@ public final class ProofPruner {
 
         @Override
         public void found(Boolean sound) {
-            cancelRead.run();
-            reading = false;
             if (epoch.number() == identity.epoch().number()) {
+                endRead();
                 readBack = packs.volumes.of(above.height());
             }
         }

@@ -163,6 +163,22 @@ class PrunedVolumesTest {
         world.runUntil(() -> ledger.checkers().pruned().prunedVolumes() > 0, 60_000);
     }
 
+    /** B3391. Nobody answers for the first volumes, as for those that a recovery has given up. */
+    @Test
+    void aReadThatNeverEndsHoldsUpPruningOnlyUntilTheNextEpoch() {
+        packing.payFor(2000);
+        long lastHeight = world.genesis().volumes().lastHeight(packing.awaitPacked(ledger.storage()) - 1);
+        world.links()
+                .drop(sent ->
+                        sent.message() instanceof StorageMessage.ShardRequest asked && asked.height() <= lastHeight);
+        world.runFor(60_000);
+        assertThat(ledger.checkers().pruned().prunedVolumes()).isZero();
+
+        ledger.replacing(List.of()).enact();
+
+        awaitPruned();
+    }
+
     /** Every holder says that it has read back volumes that are a moment old. */
     @Test
     void anOrdererJudgesTheAgeItself() {
