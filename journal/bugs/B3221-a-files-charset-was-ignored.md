@@ -12,4 +12,4 @@ A file declared ISO-8859-1, and was posted as UTF-8 with `charset=UTF-8`, as HTT
 
 **Cost.** What .NET's `StringWriter` makes, which declares `utf-16` and is sent as UTF-8, is refused with its cause, though the standard allows it.
 
-**Tests.** `Pain001Test.aFileIsReadAsItDeclaresWhateverItIsSentWith` and `aFileWhoseEncodingIsInDoubtIsRefused`.
+**Tests.** `Pain001Test.aFileIsReadAsItDeclaresWhateverItIsSentWith`, `aFileThatContradictsItsEncodingIsInDoubt` and `aFileThatIsNotInItsDeclaredEncodingIsRefused`. [B3397](B3397-a-file-that-had-paid-was-refused.md) mended the refusal of a repeat.

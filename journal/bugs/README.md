@@ -719,6 +719,8 @@ Each file says how its bug showed, what caused it, how it was fixed, what that c
 | [B3385](B3385-follow-waited-on-two-more-mistakes.md) | `follow` still took two mistakes in its URL for an outage | fixed |
 | [B3395](B3395-an-enacted-charter-was-called-stale.md) | `charter submit` called an enacted charter stale | fixed |
 | [B3396](B3396-one-caller-shuts-out-large-bulks.md) | One caller shuts out another's largest bulks of operations | open |
+| [B3397](B3397-a-file-that-had-paid-was-refused.md) | A payment file that had paid was refused, and the advice paid it again | fixed |
+| [B3398](B3398-a-debtor-stops-a-day-that-has-a-transfer.md) | A debtor can stop a day whose transaction also has a transfer | open |
 
 ## What the fixes cost together
 

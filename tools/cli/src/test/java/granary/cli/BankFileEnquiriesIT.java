@@ -124,6 +124,26 @@ class BankFileEnquiriesIT extends GatewayFixture {
         assertThat(gateway.balance(payee)).isEqualTo("2.00");
     }
 
+    /** B3397. Without its mark, the file is read as release 0.5.0 read it with one. */
+    @Test
+    void aFileWhoseEncodingIsInDoubtCannotBeginAndKeepsItsAnswerIfItHas() {
+        String file = "<?xml version='1.0' encoding='ISO-8859-1'?>"
+                + paying("Müller", payer, List.of(new Payment("Müller", payee, "1")))
+                        .replaceFirst("<\\?xml.*?\\?>", "");
+
+        assertThat(gateway.payFile("?wait=120", "\ufeff" + file)
+                        .join()
+                        .problem("bad-request")
+                        .get("detail")
+                        .asString())
+                .contains("declares ISO-8859-1");
+        assertThat(gateway.balance(payee)).isEqualTo("0.00");
+
+        assertThat(pay(file).statuses()).isEqualTo("ACSC ACSC");
+        assertThat(pay("\ufeff" + file).statuses()).isEqualTo("ACSC ACSC");
+        assertThat(gateway.balance(payee)).isEqualTo("1.00");
+    }
+
     /** B2543. */
     @Test
     void anUnusableTableOfIbansIsNamedAndItsFilePaysOnceItIsMended() throws IOException {

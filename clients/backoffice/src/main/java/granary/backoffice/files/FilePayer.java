@@ -21,6 +21,7 @@ import granary.client.keys.PaymentKeys;
 import granary.client.sign.Wallet;
 import granary.client.trade.ProofBundle;
 import granary.client.trade.TradeException;
+import granary.protocol.codec.MalformedException;
 import granary.protocol.keys.PaymentKey;
 import granary.protocol.keys.log.KeyUse;
 import granary.protocol.transaction.TransactionBody;
@@ -59,7 +60,9 @@ public record FilePayer(
     public StatusReport pay(PaymentInitiation file) {
         debtorsOf(file.transfers()).forEach(mandate::requireDebtor);
         var counted = new HashSet<CreditTransfer>();
-        KeyView view = log.keys().view(timeLeft);
+        KeyView view = file.encodingDoubt().isPresent()
+                ? log.keys().viewNow(timeLeft)
+                : log.keys().view(timeLeft);
         FileStanding standing = standing(view, file);
         if (standing instanceof Unused) {
             standing =
@@ -110,6 +113,9 @@ public record FilePayer(
 
     private FileStanding standing(KeyView view, PaymentInitiation file) {
         FileStanding standing = FileStanding.in(view, log, file, timeLeft);
+        if (standing instanceof Unused && file.encodingDoubt().isPresent()) {
+            throw new MalformedException(file.encodingDoubt().get());
+        }
         if (standing instanceof Refused refused
                 && refused.rejection().code().equals(Reason.DUPLICATE_MESSAGE_ID.code())) {
             var proofs = ProofBundle.from(log.keys().claimant().genesis(), client, timeLeft);

@@ -26,6 +26,7 @@ import javax.xml.XMLConstants;
 import javax.xml.parsers.ParserConfigurationException;
 import javax.xml.parsers.SAXParserFactory;
 import javax.xml.validation.ValidatorHandler;
+import org.apache.commons.io.ByteOrderMark;
 import org.apache.commons.io.input.BOMInputStream;
 import org.jspecify.annotations.Nullable;
 import org.xml.sax.Attributes;
@@ -72,7 +73,7 @@ final class MessageParser extends XMLFilterImpl {
     private static final int MAX_COMPLAINT_CHARS = 400;
 
     /** A parsed message, with its name, such as {@code pain.001.001.09}. */
-    record Parsed(String name, ParsedElement document) {}
+    record Parsed(String name, ParsedElement document, Optional<String> encodingDoubt) {}
 
     /** Takes the elements that the tree need not keep. */
     interface Parts {
@@ -110,7 +111,7 @@ final class MessageParser extends XMLFilterImpl {
         public int read(byte[] target, int offset, int length) throws IOException {
             int count = super.read(target, offset, length);
             for (int index = 0; index < count && !hasBytesBeyondAscii; index++) {
-                hasBytesBeyondAscii = target[offset + index] < 0;
+                hasBytesBeyondAscii = target[offset + index] < 0 && totalBytes + index >= ByteOrderMark.UTF_8.length();
             }
             totalBytes += Math.max(0, count);
             heldBytes += Math.max(0, count);
@@ -159,8 +160,7 @@ final class MessageParser extends XMLFilterImpl {
                     .get();
             Optional<Charset> stated = bytes.hasBOM() ? Optional.of(StandardCharsets.UTF_8) : sentIn;
             parser.parse(new InputSource(bytes));
-            parser.requireAgreement(stated);
-            return new Parsed(parser.messageName, parser.roots.getFirst());
+            return new Parsed(parser.messageName, parser.roots.getFirst(), parser.encodingDoubt(stated));
         } catch (SAXParseException e) {
             throw new MalformedException("line " + e.getLineNumber() + ": " + inPlainWords(e));
         } catch (SAXException | IOException e) {
@@ -174,15 +174,12 @@ final class MessageParser extends XMLFilterImpl {
      * The declaration alone decides how a file is read, since its ids make its payment keys, whoever sends it and with whatever header. The
      * bytes themselves show whether a Unicode encoding is true. Any other reads all bytes as something, so it must not be contradicted.
      */
-    private void requireAgreement(Optional<Charset> stated) {
-        if (stated.isPresent()
-                && hasBytesBeyondAscii
-                && !encoding.toUpperCase(Locale.ROOT).matches("(UTF|ISO-10646).*")
-                && !stated.get().equals(Charset.isSupported(encoding) ? Charset.forName(encoding) : null)) {
-            throw new MalformedException(
-                    "it declares %s, but its Content-Type or byte order mark says %s. Make them agree"
-                            .formatted(encoding, stated.get()));
-        }
+    private Optional<String> encodingDoubt(Optional<Charset> stated) {
+        return stated.filter(charset -> hasBytesBeyondAscii
+                        && !encoding.toUpperCase(Locale.ROOT).matches("(UTF|ISO-10646).*")
+                        && !charset.equals(Charset.isSupported(encoding) ? Charset.forName(encoding) : null))
+                .map(charset -> "the file declares %s, but its Content-Type or byte order mark says %s. Make them agree"
+                        .formatted(encoding, charset));
     }
 
     @Override

@@ -64,7 +64,7 @@ public final class Pain001 {
     /**
      * Throws a {@link MalformedException} as soon as the XML proves to be no such message, or too large.
      *
-     * @param sentIn the charset that came with it, which must not contradict the one that it declares
+     * @param sentIn the charset that came with it, which puts its text in doubt if it declares another
      * @param room hears of the file's growth, and may throw to stop it
      */
     public static PaymentInitiation read(InputStream xml, Optional<Charset> sentIn, Consumer<Size> room) {

@@ -60,6 +60,7 @@ final class PaymentCollector implements MessageParser.Parts {
                 Pain001.label(message, "GrpHdr/MsgId"),
                 List.copyOf(transfers),
                 miscount("the group header", message.get("GrpHdr"), transfers).or(() -> miscountedBlock),
+                parsed.encodingDoubt(),
                 PaymentInitiation.digestOf(transfers),
                 oldDigest.finish());
     }

@@ -18,6 +18,7 @@ import java.util.stream.Stream;
  * @param messageName such as {@code pain.001.001.09}
  * @param sentMessageId with any spaces around it
  * @param miscount the rejection, if the file's counts or control sums disagree with its payments
+ * @param encodingDoubt why its text may be garbled. Such a file cannot begin, but keeps its answer if it has begun
  * @param oldDigest its digest as version 0.2 computed it
  */
 public record PaymentInitiation(
@@ -25,6 +26,7 @@ public record PaymentInitiation(
         String sentMessageId,
         List<CreditTransfer> transfers,
         Optional<Rejection> miscount,
+        Optional<String> encodingDoubt,
         Hash digest,
         Hash oldDigest) {
     /** It goes into payment keys. Most generators count their ids up, so most files are in this order already. */

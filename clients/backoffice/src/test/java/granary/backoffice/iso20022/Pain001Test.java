@@ -288,33 +288,39 @@ class Pain001Test {
         "UTF-16, UTF-16LE, true, UTF-8"
     })
     void aFileIsReadAsItDeclaresWhateverItIsSentWith(String declared, Charset real, boolean marked, Charset sentIn) {
+        assertThat(sent(FILE, declared, real, marked, sentIn).encodingDoubt()).isEmpty();
         assertThat(sent(FILE, declared, real, marked, sentIn).transfers())
                 .isEqualTo(read(FILE).transfers());
     }
 
     /** Its ids would give other payment keys if the header decided, and its references would be garbled if the declaration did. */
     @ParameterizedTest
+    @CsvSource({"UTF-8, false, UTF-8", "UTF-8, true, ISO-8859-1", "ISO-8859-1, false, UTF-8"})
+    void aFileThatContradictsItsEncodingIsInDoubt(Charset real, boolean marked, Charset sentIn) {
+        assertThat(sent(FILE, "ISO-8859-1", real, marked, sentIn).encodingDoubt())
+                .hasValueSatisfying(doubt -> assertThat(doubt).contains("declares ISO-8859-1"));
+    }
+
+    @ParameterizedTest
     @CsvSource({
-        "ISO-8859-1, UTF-8, false, UTF-8, declares ISO-8859-1",
-        "ISO-8859-1, UTF-8, true, ISO-8859-1, declares ISO-8859-1",
-        "ISO-8859-1, ISO-8859-1, false, UTF-8, declares ISO-8859-1",
         "utf-16, UTF-8, false, UTF-8, encoding that it declares",
         "UTF-8, windows-1252, false, windows-1252, UTF-8"
     })
-    void aFileWhoseEncodingIsInDoubtIsRefused(
+    void aFileThatIsNotInItsDeclaredEncodingIsRefused(
             String declared, Charset real, boolean marked, Charset sentIn, String words) {
         assertThatThrownBy(() -> sent(FILE, declared, real, marked, sentIn))
                 .isInstanceOf(MalformedException.class)
                 .hasMessageContaining(words);
     }
 
-    @Test
-    void plainAsciiIsInNoDoubt() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void plainAsciiIsInNoDoubt(boolean marked) {
         String ascii = FILE.replaceAll("[^\\p{ASCII}]", "u");
 
-        assertThat(sent(ascii, "ISO-8859-1", StandardCharsets.UTF_8, false, StandardCharsets.UTF_8)
-                        .transfers())
-                .isEqualTo(read(ascii).transfers());
+        assertThat(sent(ascii, "ISO-8859-1", StandardCharsets.UTF_8, marked, StandardCharsets.UTF_8))
+                .returns(Optional.empty(), PaymentInitiation::encodingDoubt)
+                .returns(read(ascii).transfers(), PaymentInitiation::transfers);
     }
 
     private static PaymentInitiation sent(String file, String declared, Charset real, boolean marked, Charset sentIn) {
