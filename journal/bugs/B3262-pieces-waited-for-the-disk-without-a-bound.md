@@ -15,3 +15,5 @@ One limit for all lanes would have been shorter, but flooders would then decide 
 **Test.** `FloodingTest.whileTheDiskPausesOnlySoManyBytesWaitForItAndAQuietLaneStillGetsIn`. The log's line has no test of its own, but the script shows it.
 
 **Not done.** The report's lead on a disperser's parcels, which once ran out of memory with `--dispersers 1` and did not repeat, is in [the leads](../leads.md).
+
+**A changed test.** With Java's own output shown again, orderers and holders begin their logs with its line "2 compiler directives added". `WatchingIT` now allows that line, beside Java's two other notices.

@@ -23,4 +23,4 @@ A Java program that switches over `FileVerdict` needs a third case. A forgery th
 ## Tests
 
 `EpochFilesTest.noTrueFileIsCalledFalseWhicheverHandoversItAndItsReaderLack`, `ProofFilesTest.evidenceOfAnEpochThatTheReaderLacksIsNotCalledFalse` and `epochs.test.ts`.
-`ProofFilesTest` changes each character of a file, and now accepts the third verdict too, since some of those characters are the seal's epoch.
+`ProofFilesTest`'s case that changes each character of a file was at first made to accept the third verdict too. A second reader showed that this was needless, and it is as strict as before again.

@@ -22,3 +22,5 @@ None.
 ## Test
 
 `PaymentGateIT.aLimitedTokenUsesWhatItsTransactionMakesAndThatCounts`.
+
+**A changed test.** `ForgedDraftsIT.aSpareProofIsCheckedToo` expected `unknown-hold`, since the gateway used a forged proof of a hold that the body places, and then checked it. The gateway now reads those terms from the body. So the same request gets `not-granted` for the true poster, and the test is `aSpareProofDoesNotOverrideTheBody`.

@@ -144,9 +144,9 @@ class ForgedDraftsIT extends GatewayFixture {
         farmer.signed(SIGN, bodyOf(draft(with(moved), ownHold(lien).terms()))).problem("bad-draft");
     }
 
-    /** The draft's words need no proof of a hold that it places itself, so only the token's limits ask for this one. */
+    /** The body itself gives the terms of a hold that it places, so a proof that calls it the token's own counts for nothing. */
     @Test
-    void aSpareProofIsCheckedToo() {
+    void aSpareProofDoesNotOverrideTheBody() {
         var place = new PlaceHold(1, 2, 1, 46, 46, PlaceHold.NEVER);
         Draft placing = draft(old, place);
         var placed = new HoldId(1, placing.body().id(), 0);
@@ -162,7 +162,11 @@ class ForgedDraftsIT extends GatewayFixture {
         json.withArray("/proofs/records")
                 .add(Base64.getEncoder().encodeToString(forged(ownHold(placed)).encode()));
 
-        farmer.signed(SIGN, Map.of("draft", json)).problem("unknown-hold");
+        assertThat(farmer.signed(SIGN, Map.of("draft", json))
+                        .problem("not-granted")
+                        .get("detail")
+                        .asString())
+                .contains("account 46");
     }
 
     private static Hold ownHold(HoldId id) {

@@ -67,8 +67,10 @@ class WatchingIT {
         for (NodeId node : network.genesis().nodes()) {
             assertThat(Files.readAllLines(network.logFile(node)))
                     .anyMatch(line -> line.contains(node + " is ready"))
-                    .allMatch(line -> line.matches(
-                            "\\S+ INFO (" + node + " is |Signatures ).*|WARNING: Using incubator.*|Picked up .*"));
+                    .allMatch(
+                            line -> line.matches(
+                                    "\\S+ INFO (" + node
+                                            + " is |Signatures ).*|WARNING: Using incubator.*|Picked up .*|\\d+ compiler directives added"));
         }
     }
 

@@ -127,7 +127,10 @@ function positionList({ house, positions }) {
         hold !== undefined && [', and its ', holdLink(hold, 'hold'), ' ends'],
       ),
     ),
-    h('li.soft', 'From version 4 of the protocol on, if the transaction only clears, the house keeps what an account cannot be paid.'),
+    h(
+      'li.soft',
+      'From version 4 of the protocol on, if the transaction only clears and all its houses have the same keys, the house keeps what an account cannot be paid.',
+    ),
   );
 }
 

@@ -107,9 +107,7 @@ class ProofFilesTest {
         for (int at = 0; at < text.length(); at++) {
             if (Character.isLetterOrDigit(text.charAt(at))) {
                 String changed = text.substring(0, at) + (text.charAt(at) == '1' ? '2' : '1') + text.substring(at + 1);
-                assertThat(check.apply(changed))
-                        .as(changed)
-                        .isInstanceOfAny(FileVerdict.NotGenuine.class, FileVerdict.LacksHandover.class);
+                assertThat(check.apply(changed)).as(changed).isInstanceOf(FileVerdict.NotGenuine.class);
             }
         }
     }
