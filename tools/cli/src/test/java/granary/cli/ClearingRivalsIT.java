@@ -93,6 +93,40 @@ class ClearingRivalsIT extends GatewayFixture {
                 .isEqualTo(settled.get("id"));
     }
 
+    /** B3399. The first draft's note names only the hold in dollars, which the second draft ends. */
+    @Test
+    void oneHousesPartDoesNotClearTheRestOfADayThatWasCalledOff() throws IOException {
+        String wheat = "WHEAT" + tests + "@1";
+        long farmer = issue(wheat, 0, 1, "500");
+        long wheatHouse = open(wheat, 3);
+        String header = "from,to,amount,asset\n";
+        String price = "%d,%d,3125.00,%s\n".formatted(buyer, seller, asset);
+        String goods = "%d,%d,500,%s\n".formatted(farmer, open(wheat, 5), wheat);
+        Path rows = network.dir().resolve("day.csv");
+        String drafting = "clearing draft ~/day.csv --house %s --out %s --reference day --until +1h";
+        cover(house, "5000.00", "+2d");
+        granary.run(
+                        "hold place --from %d --to %2$d --poster %2$d --releaser %2$d --amount 500 --asset %3$s --expires +2d",
+                        farmer, wheatHouse, wheat)
+                .done();
+        Files.writeString(rows, header + price + goods);
+        granary.run(drafting, house + "," + wheatHouse, file("whole")).done();
+        granary.run("trade cancel %s", file("whole")).done();
+
+        Files.writeString(rows, header + price);
+        draft("dollars", "day").done();
+        settle("dollars");
+        Files.writeString(rows, header + goods);
+        granary.run(drafting, wheatHouse, file("wheat")).done();
+        JsonNode settled = settle("wheat");
+
+        assertThat(gateway.balance(farmer)).isEqualTo("0");
+        assertThat(granary.run(drafting, wheatHouse, file("again"))
+                        .json(ExitCode.REFUSED)
+                        .get("id"))
+                .isEqualTo(settled.get("id"));
+    }
+
     /** B3374. */
     @Test
     void aDraftWhoseFileIsGoneDoesNotBlockItsDay() {

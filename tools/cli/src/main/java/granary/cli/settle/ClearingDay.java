@@ -54,6 +54,7 @@ final class ClearingDay {
     private final CommandDeadline deadline;
     private final PaymentKeys keys;
     private final String reference;
+    private final List<Long> houses;
     private final List<Name> names = new ArrayList<>();
 
     ClearingDay(
@@ -65,9 +66,10 @@ final class ClearingDay {
         this.session = session;
         this.deadline = deadline;
         this.reference = normalised(reference);
+        houses = plan.houses();
         keys = session.paymentKeys(KeyLog.RUNS, deadline.remaining(), common::progress);
         var nets = new TreeMap<Long, BigInteger>();
-        for (long house : plan.houses()) {
+        for (long house : houses) {
             nets.putAll(plan.netsOf(house));
             if (!this.reference.isEmpty()) {
                 addName(out -> out.u8(0).i64(house).text(this.reference), true);
@@ -205,7 +207,8 @@ final class ClearingDay {
         return Optional.empty();
     }
 
-    /** The register forgets an ended hold, but the account's statement shows for ever what ended it. The reference also finds a draft that release 0.5 renewed. */
+    /** The register forgets an ended hold, but the account's statement shows for ever what ended it. The reference also finds a draft that release 0.5 renewed,
+     * but at another house it may be that of another part of the day. */
     private Optional<Entry> entryOf(DraftedClearing draft, Optional<Hold> ended, long nowMillis) {
         long opensMillis = draft.id().opensMillis(session.epoch().timing());
         long fromMillis = ended.map(Hold::endedMillis).orElse(Math.min(opensMillis, nowMillis));
@@ -216,7 +219,8 @@ final class ClearingDay {
                 .entries()
                 .stream()
                 .filter(draft::isSignedByItsHouse)
-                .filter(entry -> draft.mayRunAs(entry.transaction().id()) || hasTheReference(entry))
+                .filter(entry -> draft.mayRunAs(entry.transaction().id())
+                        || (houses.contains(draft.house()) && hasTheReference(entry)))
                 .findFirst();
     }
 
