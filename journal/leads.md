@@ -191,6 +191,7 @@ Memory and limits:
 Drafts and clients:
 
 - With two debtors, the lower median lets one of them decide which holds are for a later day.
+- A `pain.001` that declares `utf8`, with no hyphen, and has bytes of Latin-1 is paid, presumably garbled. So it was in 0.5.0.
 - `netting sign` asks nobody, and signs a draft whose window has closed or lies far ahead.
 - Any charter makes a return in an open draft fail for good as `unproven-payment`.
 - A running TypeScript client reads its store's handovers once, and misses those that another process stores.

@@ -6,6 +6,6 @@
 
 **Fix.** It does so only in a transaction that has nothing but clearings, which is all that `clearing draft` writes. Any other is refused whole, as in version 3. The ledger and the gateway's check of bulks ask one method, and a signer's words give the condition.
 
-**What is left.** Two parties can still write a trade as two clearings, each through its own house. Its words then say that the house keeps what cannot be paid.
+**What is left.** Two parties can still write a trade as two clearings, each through its own house. That became [B3392](B3392-two-clearings-took-the-wheat.md).
 
-**Test.** `ClearingRulesTest.aTradeWithOtherOperationsIsRefusedWholeIfItsClearingCannotPay`. The case beside it that a later step is blamed rightly used a transfer as that step, and now uses a second clearing.
+**Test.** `ClearingRulesTest.aTradeWithOtherOperationsIsRefusedWholeIfItsClearingCannotPay`. The case beside it that a later step is blamed rightly used a transfer as that step, and now uses a second clearing. A second reader found that weaker, since that step names an account itself, so it also has one that does not.

@@ -9,10 +9,11 @@ A program sent two clearings and one transfer of the exchange's own to `/v1/oper
 ## Cause
 
 The house gets an unpayable creditor's position only in a transaction that has nothing but clearings. That keeps a trade whole, but does not tell a trade from a house's own rebate.
+Since [B3392](B3392-two-clearings-took-the-wheat.md), the same holds for an exchange whose houses have different keys.
 
 ## Options
 
-None was built. The likeliest is to decide by who signs: pass over a creditor if the houses' keys alone have signed, since then nobody else has delivered anything in that transaction.
+None was built. The likeliest is to decide by who signs: pass over a creditor if the houses' keys alone have signed, since then nobody else has delivered anything in that transaction. B3392 shows a trap in that.
 That changes version 4 in the ledger and its model, the gateway's check of bulks, and a signer's words in both clients.
 
 ## Test

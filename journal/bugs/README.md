@@ -717,10 +717,14 @@ Each file says how its bug showed, what caused it, how it was fixed, what that c
 | [B3383](B3383-a-statement-took-a-day-that-does-not-exist.md) | A statement took 31 November for the 30th | fixed |
 | [B3384](B3384-a-token-could-test-any-accounts-asset.md) | A token for one account could test which asset any account holds | fixed |
 | [B3385](B3385-follow-waited-on-two-more-mistakes.md) | `follow` still took two mistakes in its URL for an outage | fixed |
+| [B3390](B3390-stranded-history-outlived-the-upgrade.md) | A pruning ledger that 0.5.0 had stranded stayed so after the upgrade | fixed |
+| [B3391](B3391-a-read-of-a-given-up-stripe-stopped-pruning.md) | A holder's read of a stripe that was given up never ended | fixed |
+| [B3392](B3392-two-clearings-took-the-wheat.md) | A trade of two clearings was no longer all or nothing | fixed |
 | [B3395](B3395-an-enacted-charter-was-called-stale.md) | `charter submit` called an enacted charter stale | fixed |
 | [B3396](B3396-one-caller-shuts-out-large-bulks.md) | One caller shuts out another's largest bulks of operations | open |
 | [B3397](B3397-a-file-that-had-paid-was-refused.md) | A payment file that had paid was refused, and the advice paid it again | fixed |
 | [B3398](B3398-a-debtor-stops-a-day-that-has-a-transfer.md) | A debtor can stop a day whose transaction also has a transfer | open |
+| [B3399](B3399-a-part-of-a-day-was-called-cleared.md) | `clearing draft` called a house's day cleared, and it was not | fixed |
 
 ## What the fixes cost together
 

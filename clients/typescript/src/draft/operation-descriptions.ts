@@ -65,7 +65,7 @@ export function sentenceOf(operation: Operation, referenced: ReferencedRecords):
         const worth = terms === undefined ? 'AN UNPROVEN AMOUNT' : amount(terms.amount, house);
         return `\n     Account ${number} ${what}, with hold ${hold} of ${worth}, which ends.`;
       });
-      return `Clear these positions through ${account(house)}. Each hold ends, and gives back what it has not paid. From version 4 of the protocol on, if the transaction only clears, the house keeps what an account cannot be paid.${lines.join('')}`;
+      return `Clear these positions through ${account(house)}. Each hold ends, and gives back what it has not paid. From version 4 of the protocol on, if the transaction only clears and all its houses have the same keys, the house keeps what an account cannot be paid.${lines.join('')}`;
     }
     case 'set-restricted':
       return operation.restricted

@@ -120,10 +120,13 @@ final class BulkCheck {
     private void requireSound(TransactionBody body, Operation.Clear clear, LongConsumer open) {
         open.accept(clear.house());
         Account house = accounts.get(clear.house());
+        boolean passesOver = Operation.Clear.passesOverCreditors(
+                records.epoch().version(),
+                body.operations(),
+                number -> Optional.ofNullable(accounts.get(number)).map(Account::keys));
         for (NetPosition position : clear.positions()) {
             Account account = accounts.get(position.account());
-            if (account == null
-                    || !Operation.Clear.passesOverCreditors(records.epoch().version(), body.operations())) {
+            if (account == null || !passesOver) {
                 open.accept(position.account());
             }
             if (house != null && account != null && !account.asset().equals(house.asset())) {

@@ -158,7 +158,7 @@ public final class OperationDescriptions {
 
     private String clearing(Operation.Clear clear) {
         var words = new StringBuilder(
-                "Clear these positions through %s. Each hold ends, and gives back what it has not paid. From version 4 of the protocol on, if the transaction only clears, the house keeps what an account cannot be paid."
+                "Clear these positions through %s. Each hold ends, and gives back what it has not paid. From version 4 of the protocol on, if the transaction only clears and all its houses have the same keys, the house keeps what an account cannot be paid."
                         .formatted(account(clear.house())));
         for (NetPosition position : clear.positions()) {
             String amount = amount(position.amount(), clear.house());

@@ -185,6 +185,7 @@ class ClearingRulesTest {
             return;
         }
         // A later step is not blamed on the creditor that was passed over.
+        assertRefused(UNBALANCED, 1, HOUSE, clear, clear(gets(2, 2)));
         assertRefused(INSUFFICIENT_FUNDS, 1, 3, clear, clear(with(3, -2, cover(3, 1)), gets(2, 2)));
 
         market.by(HOUSE).settle(clear);
@@ -208,7 +209,6 @@ class ClearingRulesTest {
                 .isEqualTo(version == ProtocolVersions.THIRD ? ACCOUNT_FROZEN : OVERFLOW);
     }
 
-    /** Account 11 cannot be paid, and account 1, in another asset, can. */
     /** B3371. The seller would otherwise give its goods, while the buyer, who is the house, kept the price. */
     @Test
     void aTradeWithOtherOperationsIsRefusedWholeIfItsClearingCannotPay() {
@@ -218,7 +218,19 @@ class ClearingRulesTest {
         assertRefused(ACCOUNT_FROZEN, 1, 11, new Transfer(0, 1, 5), price);
     }
 
+    /** B3392. The buyer and the seller each have a house of their own. */
+    @Test
+    void aTradeThroughHousesWithDifferentKeysIsRefusedWholeIfOneCannotPay() {
+        var price = new Clear(7, List.of(with(9, -10, openCash()), gets(11, 10)));
+        Clear goods = clear(with(0, -1, cover(0, 1)), gets(1, 1));
+        market.by(BANK).settle(freeze(11));
+
+        assertRefused(ACCOUNT_FROZEN, 1, 11, goods, price);
+    }
+
+    /** Account 11 cannot be paid, and account 1, in another asset, can. Both houses are one exchange's. */
     private void assertStopsOnlyVersion3(Outcome refusal) {
+        market.by(7, HOUSE).settle(new Operation.Rekey(7, Market.keys(1, HOUSE)));
         HoldId cash = market.by(9).place(new PlaceHold(9, 7, 10, 7, 7, PlaceHold.NEVER));
         Operation[] day = {
             new Clear(7, List.of(with(9, -10, cash), gets(11, 10))), clear(with(0, -1, cover(0, 1)), gets(1, 1))
@@ -227,7 +239,7 @@ class ClearingRulesTest {
             assertRefused(refusal, 0, 11, day);
             return;
         }
-        market.by(HOUSE, 7).settle(day);
+        market.by(HOUSE).settle(day);
         assertThat(market.entries())
                 .extracting(Entry::account, Entry::counterparty, entry -> entry.amount() + entry.heldAmount())
                 .containsExactly(tuple(9L, 7L, -10L), tuple(7L, 11L, 10L), tuple(0L, HOUSE, -1L), tuple(1L, HOUSE, 1L));

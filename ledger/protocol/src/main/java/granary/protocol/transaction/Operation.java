@@ -7,6 +7,8 @@ import granary.protocol.codec.MalformedException;
 import granary.protocol.genesis.ProtocolVersions;
 import java.math.BigInteger;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.LongFunction;
 
 /** One step of a transaction. Any numbers are well formed here: a bad amount or account is refused, with a receipt. */
 public sealed interface Operation extends Encodable {
@@ -217,8 +219,28 @@ public sealed interface Operation extends Encodable {
          * Whether the house gets what a creditor cannot be paid, in a transaction with these operations. Beside any other kind of operation,
          * that could leave somebody who has delivered unpaid.
          */
-        public static boolean passesOverCreditors(int version, List<Operation> operations) {
-            return version >= ProtocolVersions.FOURTH && operations.stream().allMatch(Clear.class::isInstance);
+        public static boolean passesOverCreditors(
+                int version, List<Operation> operations, LongFunction<Optional<Keyring>> keysOf) {
+            return operations.stream().allMatch(Clear.class::isInstance)
+                    && housesKeepUnpaid(
+                            version,
+                            operations.stream()
+                                    .map(each -> ((Clear) each).house())
+                                    .toList(),
+                            keysOf);
+        }
+
+        /** Says the same of a transaction that only clears, through these houses. Houses with different keys may be the two sides of a trade. */
+        public static boolean housesKeepUnpaid(int version, List<Long> houses, LongFunction<Optional<Keyring>> keysOf) {
+            return version >= ProtocolVersions.FOURTH
+                    && houses.stream()
+                                    .flatMap(house -> keysOf.apply(house).stream())
+                                    .map(ring -> new Keyring(
+                                            ring.threshold(),
+                                            ring.keys().stream().sorted().toList()))
+                                    .distinct()
+                                    .count()
+                            <= 1;
         }
 
         /** The exact sum of the positions, which must be zero. */

@@ -2,6 +2,7 @@ package granary.testbed.model;
 
 import granary.protocol.register.Account;
 import granary.protocol.register.Hold;
+import granary.protocol.register.RecordKey;
 import granary.protocol.state.Entry;
 import granary.protocol.state.Outcome;
 import granary.protocol.transaction.HoldId;
@@ -9,11 +10,27 @@ import granary.protocol.transaction.NetPosition;
 import granary.protocol.transaction.Operation;
 import granary.protocol.transaction.StepAccounts;
 import java.math.BigInteger;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /** Settling net positions from the holds that the house governs. */
 record ModelClearingRules(
         boolean houseTakesUnpaid, ModelTransaction attempt, ModelSigners consent, ModelHoldRules holds) {
+    /** Whether the operations only clear, through houses that have the same keys. */
+    static boolean isOneOwnersDay(List<Operation> all, ModelTransaction attempt) {
+        var owners = new HashSet<List<Object>>();
+        for (Operation operation : all) {
+            if (!(operation instanceof Operation.Clear clear)) {
+                return false;
+            }
+            attempt.find(new RecordKey.OfAccount(clear.house()))
+                    .map(house -> ((Account) house).keys())
+                    .ifPresent(ring -> owners.add(List.of(ring.threshold(), Set.copyOf(ring.keys()))));
+        }
+        return owners.size() < 2;
+    }
+
     void clear(Operation.Clear clear) throws ModelRefusal {
         BigInteger sum = BigInteger.ZERO;
         for (NetPosition position : clear.positions()) {

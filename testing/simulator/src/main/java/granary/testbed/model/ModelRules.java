@@ -186,7 +186,7 @@ public final class ModelRules {
             case Operation.ReleaseHold release -> holds.release(release);
             case Operation.Clear clear ->
                 new ModelClearingRules(
-                                charter.version() >= 4 && all.stream().allMatch(Operation.Clear.class::isInstance),
+                                charter.version() >= 4 && ModelClearingRules.isOneOwnersDay(all, attempt),
                                 attempt,
                                 consent,
                                 holds)

@@ -4,7 +4,6 @@ import granary.cli.terminal.TextTable;
 import granary.client.trade.Amounts;
 import granary.client.trade.ClearingPlan;
 import granary.client.trade.ProofBundle;
-import granary.protocol.genesis.ProtocolVersions;
 import granary.protocol.register.Account;
 import granary.protocol.transaction.AssetId;
 import granary.protocol.transaction.Operation;
@@ -45,7 +44,10 @@ final class ClearingFindings {
         this.paired = paired;
         this.records = records;
         this.closesMillis = closesMillis;
-        boolean housesKeep = records.epoch().version() >= ProtocolVersions.FOURTH;
+        boolean housesKeep = Operation.Clear.housesKeepUnpaid(
+                records.epoch().version(),
+                plan.houses(),
+                house -> Optional.of(records.account(house).keys()));
         ProofBundle known = records.withAccounts(accounts);
         for (long house : plan.houses()) {
             records.account(house)

@@ -7,6 +7,7 @@ import granary.protocol.state.Outcome;
 import granary.protocol.transaction.NetPosition;
 import granary.protocol.transaction.Operation.Clear;
 import granary.protocol.transaction.Operation.PlaceHold;
+import java.util.Optional;
 
 /**
  * The rules for settling net positions. A clearing does only what its house could do by posting the holds to itself,
@@ -72,7 +73,11 @@ final class ClearingRules {
         }
         if (amount > 0
                 && !canBePaid(account, amount, context)
-                && Clear.passesOverCreditors(context.epoch().version(), context.operations())) {
+                && Clear.passesOverCreditors(
+                        context.epoch().version(),
+                        context.operations(),
+                        number -> Optional.ofNullable(context.find(number))
+                                .map(known -> known.terms().decode().keys()))) {
             return payHouseInstead(account, amount, cover, house, context);
         }
         Outcome outcome = amount > 0 ? validateCredit(account, amount, context) : validateDebt(account, amount, cover);
