@@ -720,6 +720,7 @@ Each file says how its bug showed, what caused it, how it was fixed, what that c
 | [B3390](B3390-stranded-history-outlived-the-upgrade.md) | A pruning ledger that 0.5.0 had stranded stayed so after the upgrade | fixed |
 | [B3391](B3391-a-read-of-a-given-up-stripe-stopped-pruning.md) | A holder's read of a stripe that was given up never ended | fixed |
 | [B3392](B3392-two-clearings-took-the-wheat.md) | A trade of two clearings was no longer all or nothing | fixed |
+| [B3393](B3393-late-nodes-made-a-later-charter-stale.md) | `charter submit` called a charter stale because its nodes were behind | fixed |
 | [B3395](B3395-an-enacted-charter-was-called-stale.md) | `charter submit` called an enacted charter stale | fixed |
 | [B3396](B3396-one-caller-shuts-out-large-bulks.md) | One caller shuts out another's largest bulks of operations | open |
 | [B3397](B3397-a-file-that-had-paid-was-refused.md) | A payment file that had paid was refused, and the advice paid it again | fixed |

@@ -39,7 +39,7 @@ public sealed interface CharterStanding {
                 && epoch.at(charter.epoch()).charterHash().equals(charter.hash())) {
             return Optional.of(new Enacted());
         }
-        return draft.refusalUnder(known.verifier(), Math.min(nowMillis, charter.deadlineMillis()))
+        return finalRefusal(draft, known, Math.min(nowMillis, charter.deadlineMillis()))
                 .map(Refused::new);
     }
 
@@ -59,13 +59,20 @@ public sealed interface CharterStanding {
         return byDirectory(draft, known, nowMillis)
                 .or(() -> isVouched.test(Optional.empty()) ? Optional.of(new Pending()) : Optional.empty())
                 // Fewer orderers may all have missed its enactment.
-                .or(() -> draft.refusalUnder(known.verifier(), nowMillis)
+                .or(() -> finalRefusal(draft, known, nowMillis)
                         .filter(_ -> count(orderers, answers, Optional.of(Reason.STALE)) >= orderers.quorum())
                         .map(Refused::new))
                 .or(() -> mostFrequent(refusals, Reason.TOO_FEW_SIGNATURES::equals)
                         .filter(lack -> isVouched.test(Optional.of(lack.reason())))
                         .map(NeedsSignatures::new))
                 .orElseGet(() -> new Unknown(mostFrequent(refusals, reason -> reason != Reason.TOO_FEW_SIGNATURES)));
+    }
+
+    /** A directory that is behind the charter cannot show that it is stale. */
+    private static Optional<AmendmentRefusal> finalRefusal(AmendmentDraft draft, Directory known, long nowMillis) {
+        boolean isBehind = draft.charter().epoch() > known.epoch().number() + 1;
+        return draft.refusalUnder(known.verifier(), nowMillis)
+                .filter(refusal -> !isBehind || refusal.reason() != Reason.STALE);
     }
 
     private static long count(

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import granary.protocol.charter.Amendment;
 import granary.protocol.charter.AmendmentRefusal;
 import granary.protocol.charter.AmendmentRefusal.Reason;
+import granary.protocol.charter.Charter;
 import granary.protocol.charter.SignedAddress;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.crypto.Ed25519;
@@ -81,6 +82,21 @@ class CharterAmongReleasesTest {
 
         assertThat(CharterStanding.of(activation, empty, byNode(List.of(lapsed, lapsed)), DEADLINE_MILLIS + 1))
                 .isEqualTo(new CharterStanding.Unknown(lapsed));
+    }
+
+    /** B3393. The nodes that answer may have missed the charters before it. */
+    @Test
+    void aCharterOfALaterEpochIsNotCalledRefused() {
+        Charter first = activation.charter();
+        var second = new AmendmentDraft(
+                verifier,
+                Amendment.unsigned(
+                        new Charter(first.network(), first.epoch() + 1, first.hash(), DEADLINE_MILLIS, first.terms())),
+                List.of());
+        Optional<AmendmentRefusal> early = Reason.STALE.because("it is for epoch 2, but the next epoch is 1");
+
+        assertThat(CharterStanding.of(second, empty, byNode(List.of(early, early, early)), NOW_MILLIS))
+                .isEqualTo(new CharterStanding.Unknown(early));
     }
 
     /** B3395. Other nodes may have enacted it before its rival came. */
