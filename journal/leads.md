@@ -192,6 +192,9 @@ Drafts and clients:
 
 - With two debtors, the lower median lets one of them decide which holds are for a later day.
 - A `pain.001` that declares `utf8`, with no hyphen, and has bytes of Latin-1 is paid, presumably garbled. So it was in 0.5.0.
+- A day's reference is normalised, so `part 2²` and `part 22` name one day, and the second is called cleared.
+- B3375's remedy, a further hold, gets `register-full` once the debtor has its share of holds, unless its member signs too.
+- A bulk that defines an asset in one transaction and closes its issuer in another pays its other rows. The guide forbids such dependence.
 - `netting sign` asks nobody, and signs a draft whose window has closed or lies far ahead.
 - Any charter makes a return in an open draft fail for good as `unproven-payment`.
 - A running TypeScript client reads its store's handovers once, and misses those that another process stores.
